@@ -131,6 +131,8 @@ class Database {
   // Executes `request` on the master. One connection's writes execute in the order of these calls, but
   // their callbacks may come in any order, on any thread, even inside the call. They must not block.
   virtual void submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) = 0;
+  // See Admission::admit_block.
+  virtual BlockTicket admit_block(Priority /*priority*/) { return nullptr; }
   // Whether the connection should read no further command until one of its writes has an outcome.
   virtual bool must_pause_writes(Priority priority, const ClientLoad& load) const = 0;
   // Tries to stop the connection's unfinished writes, after a cancel request or a disconnection.

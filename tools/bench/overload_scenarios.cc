@@ -114,6 +114,27 @@ void play_load_sweep(Run& run) {
   }
 }
 
+// As in load-sweep, clients do not retry.
+void configure_block_overload(RunOptions& options) {
+  constexpr double kConnectionSeconds = 0.4;
+  LoadOptions& load = options.load;
+  options.schema.writes_in_blocks = true;
+  load.max_rate = kOverloadFactor * options.rate;
+  load.max_attempt_count = 1;
+  load.write_connection_count =
+      load.write_connection_count.value_or(static_cast<size_t>(options.rate * kConnectionSeconds));
+  load.threads_per_site = load.threads_per_site.value_or(2);
+}
+
+void play_block_overload(Run& run) {
+  run.hold_phase("1x", run.get_rate(), run.get_seconds(10));
+  run.hold_transition("settle", kOverloadFactor * run.get_rate(), run.get_seconds(10) / 4);
+  const Phase& overload = run.hold_phase("3x", kOverloadFactor * run.get_rate(), run.get_seconds(10));
+  run.finish();
+  run.expect_at_least("3x: goodput", overload.get_goodput(), 0.85 * run.get_rate(), "/s");
+  expect_no_election(run, overload);
+}
+
 }  // namespace
 
 std::vector<Scenario> get_overload_scenarios() {
@@ -126,6 +147,8 @@ std::vector<Scenario> get_overload_scenarios() {
        configure_retry_storm},
       {"load-sweep", "Steps from a quarter to 3 times --rate, which should be the measured peak", kQuorate,
        play_load_sweep, configure_load_sweep},
+      {"block-overload", "blocks at --rate, which should be their measured peak, and at 3 times that", kQuorate,
+       play_block_overload, configure_block_overload},
   };
 }
 

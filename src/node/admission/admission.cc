@@ -55,7 +55,7 @@ bool Admission::must_pause(Priority priority, const ClientLoad& client) const {
 std::optional<Error> Admission::admit_write(Priority priority, const ClientLoad& client) {
   PriorityClass& target = get_class(priority);
   if (target.outstanding_count < get_memory_shares().outstanding_write_count &&
-      (is_within_limit(priority, client) || !refuses_excess(priority, client))) {
+      (client.is_admitted_block || is_within_limit(priority, client) || !refuses_excess(priority, client))) {
     ++target.outstanding_count;
     // Otherwise a flood would pass as a few connections until the network thread has counted them.
     if (client.write_count == 0) ++target.busy_connection_count;
@@ -63,6 +63,18 @@ std::optional<Error> Admission::admit_write(Priority priority, const ClientLoad&
   }
   ++target.refusal_count;
   return make_busy_error(target.retry_delay);
+}
+
+// A block waits about as long for its read index as for its commit, so the two share a window of twice the limit.
+BlockTicket Admission::admit_block(Priority priority) {
+  PriorityClass& target = get_class(priority);
+  const size_t block_count = target.starting_block_count + target.outstanding_count;
+  if (target.refuses && block_count / 2 >= target.max_write_count) {
+    ++target.refusal_count;
+    throw SqlException(make_busy_error(target.retry_delay));
+  }
+  ++target.starting_block_count;
+  return BlockTicket(&target.starting_block_count);
 }
 
 bool Admission::is_within_limit(Priority priority, const ClientLoad& client) const {

@@ -21,6 +21,9 @@ class Admission {
   bool must_pause(Priority priority, const ClientLoad& client) const;
   // Returns 53000, or nullopt after counting the write as outstanding. Thread-safe.
   std::optional<Error> admit_write(Priority priority, const ClientLoad& client);
+  // For the first write of an interactive block, whose commit only the limit on memory can then refuse. So an
+  // overloaded node finishes the blocks that have begun, and executes no others. Throws 53000. Thread-safe.
+  BlockTicket admit_block(Priority priority);
   // Call once for each admitted write, whatever its outcome.
   void release_write(Priority priority) { --get_class(priority).outstanding_count; }
 
@@ -50,6 +53,7 @@ class Admission {
     std::atomic<Duration> retry_delay{};
 
     std::atomic<size_t> outstanding_count = 0;
+    std::atomic<size_t> starting_block_count = 0;
     std::atomic<size_t> busy_connection_count = 0;
     std::atomic<uint64_t> refusal_count = 0;
 

@@ -39,6 +39,24 @@ class AdmissionTest : public testing::Test {
   TimePoint now_ = TimePoint() + std::chrono::hours(1);
 };
 
+TEST_F(AdmissionTest, OverloadRefusesNewBlocksAndFinishesAdmittedOnes) {
+  EXPECT_NE(admission_.admit_block(kNormal), nullptr);
+  report_queue(kOutstandingCount, milliseconds(400), /*are_retries=*/true);
+  EXPECT_THROW(admission_.admit_block(kNormal), SqlException);
+  EXPECT_TRUE(admission_.admit_write(kNormal, {}));
+  EXPECT_FALSE(admission_.admit_write(kNormal, {.is_admitted_block = true}));
+
+  release_writes(kOutstandingCount + 1);
+  std::vector<BlockTicket> tickets;
+  const auto admit_all_blocks = [&] {
+    while (tickets.size() < kOutstandingCount) tickets.push_back(admission_.admit_block(kNormal));
+  };
+  EXPECT_THROW(admit_all_blocks(), SqlException);
+  ASSERT_FALSE(tickets.empty());
+  tickets.pop_back();
+  EXPECT_NE(admission_.admit_block(kNormal), nullptr);
+}
+
 TEST_F(AdmissionTest, StandingQueuePausesPipelinesAndRefusesNothing) {
   EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
   report_queue(10, milliseconds(10'000));

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "base/types.h"
 
 namespace quorate::node {
@@ -10,6 +13,13 @@ struct ClientLoad {
 
   size_t write_count = 0;   // Its earlier writes that have no outcome yet.
   bool is_overdue = false;  // Admission has delayed its next command by more than kMaxInputDelay.
+  bool is_admitted_block = false;  // Its next write commits a block that admit_block has admitted.
 };
+
+// Counts a block that waits for its snapshot, until it is destroyed.
+struct BlockTicketDeleter {
+  void operator()(std::atomic<size_t>* count) const { --*count; }
+};
+using BlockTicket = std::unique_ptr<std::atomic<size_t>, BlockTicketDeleter>;
 
 }  // namespace quorate::node

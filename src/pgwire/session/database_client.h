@@ -85,7 +85,8 @@ class DatabaseClient {
   void submit_write(node::WriteRequest request, Handler on_outcome) {
     request.connection_id = connection_id_;
     request.command.user_generation = account_->user.generation;
-    request.load = load_;
+    request.load.write_count = load_.write_count;
+    request.load.is_overdue = load_.is_overdue;
     ++load_.write_count;
     last_write_priority_ = request.priority;
     const bool may_draw_keys = std::ranges::any_of(request.command.statements, sql::has_unsent_result);

@@ -451,6 +451,12 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     if (!state_.is_commit_requested && (has_queries || !state_.local) && is_memory_exhausted()) {
       throw make_pool_exhausted_error();
     }
+    node::BlockTicket ticket;
+    if (state_.has_write && has_queries && !state_.is_admitted) {
+      ticket = context_.resources.database.admit_block(state_.deferred_settings.priority);
+      state_.is_admitted = true;
+      if (!run.locking.empty()) ticket.reset();  // A queue for a lock is no load.
+    }
     const bool only_acquires_locks = run.only_acquires_locks;
     if (run.locking.empty()) {
       result = co_await run_attempt(std::move(run), std::move(request));
@@ -551,7 +557,8 @@ node::WriteRequest Transaction::take_write_request() {
           .priority = state_.priority.value_or(priority),
           .deadline = SessionContext::make_deadline(
               state_.command_settings.get_commit_timeout(state_.execution_time)),
-          .is_idempotent = is_idempotent};
+          .is_idempotent = is_idempotent,
+          .load = {.is_admitted_block = state_.is_admitted}};
 }
 
 Task<> Transaction::commit_and_wait() {
