@@ -16,7 +16,9 @@ class ClientGateway final : public Database {
                 ActivityService& activity);
 
   void submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) override;
-  BlockTicket admit_block(Priority priority) override { return writes_.get_admission().admit_block(priority); }
+  BlockTicket admit_block(Priority priority) override {
+    return writes_.get_admission().admit_block(priority);
+  }
   bool must_pause_writes(Priority priority, const ClientLoad& load) const override {
     return writes_.get_admission().must_pause(priority, load);
   }

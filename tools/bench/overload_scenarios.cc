@@ -147,8 +147,8 @@ std::vector<Scenario> get_overload_scenarios() {
        configure_retry_storm},
       {"load-sweep", "Steps from a quarter to 3 times --rate, which should be the measured peak", kQuorate,
        play_load_sweep, configure_load_sweep},
-      {"block-overload", "blocks at --rate, which should be their measured peak, and at 3 times that", kQuorate,
-       play_block_overload, configure_block_overload},
+      {"block-overload", "blocks at --rate, which should be their measured peak, and at 3 times that",
+       kQuorate, play_block_overload, configure_block_overload},
   };
 }
 

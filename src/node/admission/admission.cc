@@ -65,7 +65,8 @@ std::optional<Error> Admission::admit_write(Priority priority, const ClientLoad&
   return make_busy_error(target.retry_delay);
 }
 
-// A block waits about as long for its read index as for its commit, so the two share a window of twice the limit.
+// A block waits about as long for its read index as for its commit, so the two share a window of twice the
+// limit.
 BlockTicket Admission::admit_block(Priority priority) {
   PriorityClass& target = get_class(priority);
   const size_t block_count = target.starting_block_count + target.outstanding_count;

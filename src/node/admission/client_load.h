@@ -11,8 +11,8 @@ namespace quorate::node {
 struct ClientLoad {
   static constexpr Duration kMaxInputDelay = std::chrono::seconds(1);
 
-  size_t write_count = 0;   // Its earlier writes that have no outcome yet.
-  bool is_overdue = false;  // Admission has delayed its next command by more than kMaxInputDelay.
+  size_t write_count = 0;          // Its earlier writes that have no outcome yet.
+  bool is_overdue = false;         // Admission has delayed its next command by more than kMaxInputDelay.
   bool is_admitted_block = false;  // Its next write commits a block that admit_block has admitted.
 };
 
