@@ -52,7 +52,7 @@ class RowObserver {
 
   // These enclose each statement. The hook cannot stop a statement, so end_statement throws the first
   // violation, and the caller must roll the statement back.
-  void begin_statement(TrackingOptions tracking = {});
+  void begin_statement(TrackingOptions tracking = {}, LockProbe* lock_probe = nullptr);
   void end_statement();
   // Forgets the statement's changes so far, though not in the digest.
   void restart_statement() { begin_statement(tracker_.get_options()); }
@@ -75,6 +75,7 @@ class RowObserver {
 
   const std::shared_ptr<const TableLayout>& get_layout(const char* table);
   bool needs_old_value(const TableLayout& layout, const StoredColumn& column, int operation) const;
+  void lock_changed_row(const TableLayout& layout, const Change& change);
   void observe_new_rowid(const TableLayout& layout, int64_t rowid);
   void check_new_value(const TableLayout& layout, size_t column_index, const Change& change);
   void hash_value(const Datum& value);
@@ -85,6 +86,7 @@ class RowObserver {
   Hasher& effects_;
   ChangeTracker tracker_;
   absl::flat_hash_map<std::string, std::shared_ptr<const TableLayout>> layouts_;
+  LockProbe* lock_probe_ = nullptr;  // Of the running statement.
   std::optional<Error> violation_;
   std::vector<const TableLayout*> tables_at_max_rowid_;  // Those that this statement took there.
 };
