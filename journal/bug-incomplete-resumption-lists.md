@@ -43,6 +43,15 @@ Reading the code with forks in mind showed three more defects:
 | A follower acknowledges its own commits as the master's batches. Before a resumption's first commit, that counted a vote from the other history. | The master ignores a node whose commit it lacks. |
 | A truncated tail was copied only if the new term was far above the tail's. The tail's may be the higher one. | The comparison is with the term before the tail. |
 
+Longer runs found four more, each about once in 10,000 seeds:
+
+| defect | fix |
+| --- | --- |
+| An empty node had recovery replies from both histories, but pings from only one, and took its snapshot. | The choice of a source uses the replies too. |
+| Followers share votes directly, so the false acknowledgement above also reached them. One committed in the middle of a batch. | A node shares only votes for batches of the current term. |
+| A delayed message from before a peer's disk was replaced counted as a conflict with that peer, and raised a false alarm. | It is ignored while a later incarnation answers pings. |
+| Replies of the abandoned history counted toward the quorum that trusts its disks, which could then not commit. | They count only toward a confirmed recovery. |
+
 ## Rejected
 
 - **A list in the snapshot's manifest.** It needs a second format, and a second way to keep the list complete.

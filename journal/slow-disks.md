@@ -19,3 +19,15 @@ In the simulator, disks that are slow for 10 s of every 30 cause one transfer, a
 
 In audit.md, a master stayed because 32 of its 75 flushes took under 100 ms. The threshold is now 50 ms, still more than a far quorum costs. The simulator tests it with flushes of 70 ms; no throttled device was tried.
 Page reads are still not counted, and the other three causes in audit.md are open.
+
+## Within 3 s
+
+The move took `kSlowDiskPeriod` of 3 s, then the placement's hold of 0.75 s, and up to 10 s of cooldown under a new master. The hold and the cooldown guard against flapping, which the penalty of 60 s already
+prevents, so the first move from a slow disk to a fast one skips both. The period is now 2 s. In the simulator, a master that has just been elected leaves disks with flushes of 100 ms within 3 s,
+and stalls of 1 s in every 3 s still move nothing. No throttled device was tried.
+
+## Batches that do not arrive
+
+Heartbeats have their own channel, so a master whose batches got stuck kept its term for as long as that lasted. No follower has its log, so a handover is impossible, and an election would choose it again.
+It now resigns and abstains for 10 s if a quorum has been idle for 5 s without receiving any part of a batch. Followers that execute a long command, and large batches in transit, do not count.
+A plain timeout on commits was rejected: it would depose the master during every long command.

@@ -54,7 +54,7 @@ bool Context::can_vote() const {
 }
 
 bool Context::can_be_master() const {
-  return can_vote() && !is_shutting_down && !missing_index && !log.has_diverged() &&
+  return can_vote() && !is_shutting_down && now >= abstention_end && !missing_index && !log.has_diverged() &&
          get_quorum().has_voter(self);
 }
 

@@ -69,6 +69,7 @@ struct Context {
   bool is_recovered = false;              // Until then this node counts toward no quorum.
   TimePoint operator_trust_end;
   bool is_healthy = true;
+  TimePoint abstention_end;  // See kDeliveryTimeout.
   bool is_shutting_down = false;
   bool is_leaving = false;                        // See Core::leave_quorum.
   std::optional<Index> missing_index;             // An index that no peer's log could supply.

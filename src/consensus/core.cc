@@ -81,7 +81,9 @@ struct Core::Components {
 
 void Core::Components::receive_message(NodeId from, Message message) {
   if (!identity.admit_message(from, message)) return;
-  if (!history_guard.admit_message(from, message)) {
+  // A delayed message says nothing about the history of the run that has replaced its sender.
+  const bool is_replaced = message.incarnation < context.get_incarnation(from) && peers.find_status(from) != nullptr;
+  if (!is_replaced && !history_guard.admit_message(from, message)) {
     if (history_guard.must_yield() && !context.conflicting_commit) exclude_self();
     return dispatch_other_history(from, message);
   }
@@ -222,7 +224,7 @@ std::optional<std::string> Core::Components::force_quorum(const ForceQuorum& act
   if (context.conflicting_commit) return describe_conflict();
   if (context.has_heard_master_within(kMasterSilenceTimeout))
     return "it has heard from a master within the last second";
-  if (is_provisional(context.durable.cluster_id) || latest.membership.find_member(context.self) == nullptr)
+  if (is_provisional(context.durable.cluster_id) || log.get_end() == LogPosition() || latest.membership.find_member(context.self) == nullptr)
     return "its log does not show it as a member of a cluster that has formed";
   if (has_requested_snapshot || log.get_refusal() || log.is_closed())
     return "it waits for a snapshot, cannot execute its log or is stopping; restart it, or stop it to use "

@@ -103,6 +103,12 @@ void Master::run_timers() {
     check_time_ = context_.now;
     const bool has_quorum = context_.get_quorum().is_reached([&](NodeId id) { return is_active(id); });
     if (!has_quorum && context_.now - start_time_ >= kQuorumTimeout) return resign(NodeId());
+    if (is_delivery_stalled()) {
+      context_.output.actions.emplace_back(
+          Alarm{"this master's batches do not reach a quorum, although its heartbeats do; resigning"});
+      context_.abstention_end = context_.now + kPlacementCooldown;
+      return resign(NodeId());
+    }
     if (const auto successor = find_successor_without_backlog()) return resign(*successor);
     resolve_refusals();
     release_leaving_followers();
@@ -117,6 +123,22 @@ void Master::run_timers() {
 bool Master::is_active(NodeId id) const {
   const Progress* follower = replicator_.find_follower(id);
   return id == context_.self || (follower != nullptr && follower->is_active(context_.now));
+}
+
+// No follower has this master's log then, so none can take over. They can elect one if they are a quorum by themselves.
+bool Master::is_delivery_stalled() const {
+  if (context_.now - sample_time_ < kDeliveryTimeout) return false;
+  const Quorum& quorum = context_.get_quorum();
+  // A relay receives for its site.
+  const auto is_supplied = [&](NodeId id) {
+    return id == context_.self || std::ranges::any_of(replicator_.get_followers(), [&](const Progress& follower) {
+      const Progress& receiver = *replicator_.find_follower(id);
+      return (follower.id == id || (receiver.relayed && receiver.relayed->relay == follower.id)) &&
+             context_.now - follower.delivery_time < kDeliveryTimeout;
+    });
+  };
+  return !quorum.is_reached(is_supplied) &&
+         quorum.is_reached([&](NodeId id) { return id != context_.self && is_active(id); });
 }
 
 void Master::sample_log_end() {

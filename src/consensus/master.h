@@ -48,6 +48,7 @@ class Master {
   void start_sequencer();
   void pause_sequencer();
   bool is_active(NodeId id) const;
+  bool is_delivery_stalled() const;
   void sample_log_end();
   std::optional<NodeId> find_successor_without_backlog() const;
   bool can_change_membership() const;

@@ -14,7 +14,6 @@ constexpr int kPiggybackDelaysPerRoundTrip = 6;
 constexpr Duration kMaxReturnDiscount = 2ms;
 // Each outweighs any round trip.
 constexpr Duration kUnpreferredSitePenalty = 10s;
-constexpr Duration kSlowDiskPenalty = 20s;
 constexpr Duration kRefusalPenalty = 100s;
 
 uint64_t to_microseconds(Duration duration) {

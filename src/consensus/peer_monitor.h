@@ -10,6 +10,9 @@
 
 namespace quorate::consensus {
 
+// Added to the placement cost. It outweighs any round trip, and the preference for a site.
+constexpr Duration kSlowDiskPenalty = 20s;
+
 // Pings the peers, to learn which are reachable, how near they are, and how well each is placed to be
 // master. Pings also spread the term and the commit index.
 class PeerMonitor {

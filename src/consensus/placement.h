@@ -19,7 +19,7 @@ class Placement {
   // Returns the best placed node among `candidates` that can succeed. A near tie goes to this site.
   std::optional<NodeId> choose_successor(NodePredicate candidates) const;
   // Returns a successor once one has been clearly better placed for kPlacementHoldPeriod, and then none
-  // for kPlacementCooldown.
+  // for kPlacementCooldown. Neither period delays the first move from a slow disk.
   std::optional<NodeId> propose_move();
 
  private:
@@ -30,6 +30,7 @@ class Placement {
   const Replicator& replicator_;
   TimePoint quiet_end_;
   std::optional<TimePoint> misplaced_since_;
+  bool has_proposed_move_ = false;
   Index commit_index_;
   TimePoint progress_time_ = context_.now;  // When commits last advanced, or had no better connected voter.
 };

@@ -37,7 +37,8 @@ Progress Replicator::make_progress(const Member& member) {
   Progress follower{.id = member.id,
                     .site = member.config.site,
                     .is_in_own_site = member.config.site == peers_.get_own_site(),
-                    .incarnation = context_.get_incarnation(member.id)};
+                    .incarnation = context_.get_incarnation(member.id),
+ .delivery_time = context_.now};
   start_probe(follower);
   return follower;
 }
@@ -78,6 +79,9 @@ void Replicator::on_acknowledgement(NodeId from, Acknowledgement acknowledgement
     return;
 
   follower->acknowledgement_time = now;
+  if (acknowledgement.received_index > follower->acknowledgement.received_index ||
+      acknowledgement.received_index > acknowledgement.voted_index || acknowledgement.received_index == end_index)
+    follower->delivery_time = now;
   if (acknowledgement.is_recovered) {
     follower->confirmed_round = std::max(follower->confirmed_round, acknowledgement.round);
     follower->confirmed_index = std::max(follower->confirmed_index, acknowledgement.received_index);
@@ -123,7 +127,7 @@ void Replicator::on_peer_connected(NodeId peer) {
 
 // Otherwise a batch on a slow link would look lost, and its further copies would delay all later batches.
 void Replicator::on_transfer_progress(NodeId peer) {
-  if (Progress* follower = find_mutable_follower(peer)) follower->receipt_time = context_.now;
+  if (Progress* follower = find_mutable_follower(peer)) follower->receipt_time = follower->delivery_time = context_.now;
 }
 
 void Replicator::start_probe(Progress& follower) {

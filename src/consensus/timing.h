@@ -60,12 +60,15 @@ constexpr Duration kHandoverTimeout = 500ms;
 constexpr Duration kInheritedLogTimeout = 500ms;  // For a new master to execute the batches of earlier terms.
 constexpr Duration kPlacementHoldPeriod = 750ms;  // A successor must stay better placed this long.
 constexpr Duration kPlacementCooldown = 10s;      // After a handover.
+// A master resigns if its batches have not reached a quorum for this long, although that answers heartbeats. It
+// then seeks no mastership for kPlacementCooldown.
+constexpr Duration kDeliveryTimeout = 5s;
 
 // Slow disks.
 constexpr Duration kSlowFlushTime = 50ms;  // More than a far quorum costs.
 constexpr Duration kSlowPageReadTime = 50ms;
 constexpr Duration kMaxVoteLag = 1s;           // Behind commits. A slower voter campaigns last.
-constexpr Duration kSlowDiskPeriod = 3s;       // Of slow flushes or reads, after which a master hands over.
+constexpr Duration kSlowDiskPeriod = 2s;       // Of slow flushes or reads, after which a master hands over.
 constexpr Duration kSlowDiskHoldPeriod = 60s;  // Without such a period, after which it may return.
 
 // The extra time that timeouts allow for sending or flushing `byte_count`, at 80 Mbit/s.

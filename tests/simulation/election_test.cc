@@ -189,6 +189,34 @@ TEST_F(ElectionTest, MasterLeavesASaturatedDiskWhoseFlushesTakeUnder100Ms) {
   EXPECT_NE(get_master().get_config().site, "a");
 }
 
+TEST_F(ElectionTest, NewMasterLeavesASlowDiskWithin3Seconds) {
+  form_with_master_a1();
+  move_mastership("a2");
+  cluster_->set_write_load(20ms);
+  for (Node* node : cluster_->get_nodes("a1 a2")) node->conditions.min_flush_time = 100ms;
+  cluster_->run_for(3s);
+  EXPECT_NE(get_master().get_config().site, "a");
+}
+
+TEST_F(ElectionTest, MasterWhoseBatchesDoNotArriveResigns) {
+  form_with_master_a1();
+  const NodeId master_id = get_master().get_id();
+  const NodeId neighbour_id = get_node("a2").get_id();
+  get_network().should_drop = [&](NodeId from, NodeId to, const consensus::Message& message) {
+    return from == master_id && to != neighbour_id && consensus::uses_replication_channel(message);
+  };
+  EXPECT_TRUE(cluster_->commit_write(consensus::kDeliveryTimeout + 2s)) << cluster_->describe_nodes();
+}
+
+TEST_F(ElectionTest, MasterStaysWhileItsFollowersExecuteALongCommand) {
+  form_with_master_a1();
+  const Term term = get_master().get_core().get_term();
+  for (Node* node : cluster_->get_nodes("a2 b1 b2 c1 c2")) node->conditions.is_executor_stopped = true;
+  cluster_->set_write_load(20ms, kMiB / 2);
+  cluster_->run_for(3 * consensus::kDeliveryTimeout);
+  EXPECT_EQ(get_master().get_core().get_term(), term);
+}
+
 TEST_F(ElectionTest, MasterStaysWhenAllDisksAreSlowOrItsOwnStallsBriefly) {
   form_with_master_a1();
   cluster_->set_write_load(20ms);

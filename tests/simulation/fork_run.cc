@@ -37,6 +37,12 @@ std::vector<Node*> list_diverged_nodes(Cluster& cluster, LogPosition committed) 
   return nodes;
 }
 
+size_t count_trusted_recoveries(const Cluster& cluster) {
+  return std::ranges::count_if(cluster.environment.checker.get_alarms(), [](const consensus::Alarm& alarm) {
+    return alarm.text.find("can confirm this node's disk") != std::string::npos;
+  });
+}
+
 // Starts all nodes, and checks which of them serve and which have an alarm.
 void check_outcome(Cluster& cluster, FaultInjector& injector, RunResult& result) {
   const HistoryChecker& checker = cluster.environment.history_checker;
@@ -57,11 +63,12 @@ void check_outcome(Cluster& cluster, FaultInjector& injector, RunResult& result)
         return node->get_config().is_voter && committed.term == latest_commit.term;
       });
   const size_t fork_count = checker.get_fork_count();
+  const size_t trust_count = count_trusted_recoveries(cluster);
   cluster.commit_write(kResumeTimeout);
   if (checker.get_fork_count() > 0) cluster.run_for(2 * consensus::kRemoteNonVoterPingInterval);
   const bool has_committed = cluster.commit_write(kResumeTimeout);
   const LogPosition committed = checker.get_latest_commit();
-  must_prevail &= checker.get_fork_count() == fork_count;  // A resumption may have been under way.
+  must_prevail &= checker.get_fork_count() == fork_count && count_trusted_recoveries(cluster) == trust_count;  // A resumption may have been under way.
   if (must_prevail && checker.have_diverged(latest_commit, committed))
     throw PromiseViolation("the cluster has returned to an abandoned history");
   for (const Node* node : cluster.get_all_nodes()) {
