@@ -90,9 +90,10 @@ void Admission::update_limits(TimePoint now) {
   for (const PriorityClass& target : classes_) connection_count += target.busy_connection_count;
   is_contended_ = connection_count >= kMinContendingConnectionCount;
   for (PriorityClass& target : classes_) {
-    target.controller.update_limit({target.outstanding_count, target.busy_connection_count,
-                                    target.refusal_count, is_contended_, origin_count_},
-                                   now);
+    target.controller.update_limit(
+        {target.outstanding_count, target.busy_connection_count, target.refusal_count, is_contended_,
+         is_any_node_refusing_, origin_count_},
+        now);
     const auto limit = target.controller.get_limit().value_or(OverloadController::Limit{kNoLimit});
     target.max_write_count = limit.write_count;
     target.refuses = limit.refuses;

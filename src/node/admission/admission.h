@@ -33,6 +33,10 @@ class Admission {
     get_class(priority).busy_connection_count = count;
   }
   void set_origin_count(size_t count) { origin_count_ = std::max<size_t>(count, 1); }
+  void set_any_node_refusing(bool is_refusing) { is_any_node_refusing_ = is_refusing; }
+  bool is_refusing() const {
+    return std::ranges::any_of(classes_, [](const PriorityClass& target) { return target.refuses.load(); });
+  }
   void set_outstanding_bytes(size_t byte_count);
   // Call about every 10 ms while there is a master.
   void update_limits(TimePoint now);
@@ -64,6 +68,7 @@ class Admission {
   std::array<PriorityClass, kPriorityCount> classes_{
       PriorityClass(Priority::kHigh), PriorityClass(Priority::kNormal), PriorityClass(Priority::kLow)};
   size_t origin_count_ = 1;
+  bool is_any_node_refusing_ = false;
   std::atomic<bool> is_contended_ = false;
   std::atomic<bool> is_memory_short_ = false;
 };

@@ -64,9 +64,9 @@ TEST_F(AdmissionTest, OverduePipelineIsRefusedUnlessItIsAlone) {
 }
 
 TEST_F(AdmissionTest, ManyConnectionsAreRefusedOnceTheOverloadHasLasted) {
-  report_queue(1000, milliseconds(500));
+  report_queue(1000, milliseconds(300));
   EXPECT_FALSE(admission_.admit_write(kNormal, {}));
-  report_queue(1000, milliseconds(700));
+  report_queue(1000, milliseconds(200));
   EXPECT_TRUE(admission_.admit_write(kNormal, {}));
   EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
   EXPECT_FALSE(admission_.admit_write(Priority::kLow, {}));

@@ -13,8 +13,10 @@ constexpr size_t kMaxPendingProbeCount = 1024;
 }  // namespace
 
 void LagMonitor::record_probe(const Probe& probe, TimePoint now) {
+  const TimePoint sent_at(std::chrono::microseconds(probe.send_time_us));
+  const TimePoint due_at = sent_at + probe_delay_.add_sample(now - sent_at, now);
   if (pending_probes_.size() < kMaxPendingProbeCount)
-    pending_probes_.emplace_back(probe.installed_index, now);
+    pending_probes_.emplace_back(probe.installed_index, due_at);
   has_new_probe_ = true;
   quorum_lag_ = std::chrono::microseconds(probe.quorum_lag_us);
   quorum_lag_time_ = now;
@@ -40,7 +42,8 @@ LagMonitor::Probe LagMonitor::make_probe(Index installed_index, const consensus:
   });
   quorum_lag_ = lowest == lags.end() ? Duration() : *lowest;
   quorum_lag_time_ = now;
-  return {installed_index, static_cast<uint64_t>(quorum_lag_ / std::chrono::microseconds(1))};
+  return {installed_index, static_cast<uint64_t>(quorum_lag_ / std::chrono::microseconds(1)),
+          now.time_since_epoch() / std::chrono::microseconds(1)};
 }
 
 Duration LagMonitor::get_quorum_lag(TimePoint now) const {

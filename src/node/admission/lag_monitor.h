@@ -5,17 +5,19 @@
 #include <deque>
 
 #include "consensus/quorum.h"
+#include "node/admission/drifting_minimum.h"
 
 namespace quorate::node {
 
-// Measures the queues behind the master. The master sends each voter probes that pass those queues by. A
-// voter's lag is the time from a probe's arrival until it has installed the probe's index. So it covers the
-// wait for a link and for replay, but neither a round trip nor a flush. Not thread-safe.
+// Measures the queues behind the master, which sends each voter probes. A voter's lag runs from the time at
+// which a probe would have arrived over an empty link until it has installed the probe's index. So it covers
+// the wait for a link and for replay, but neither a round trip nor a flush. Not thread-safe.
 class LagMonitor {
  public:
   struct Probe {
     Index installed_index;  // Of the master.
     uint64_t quorum_lag_us = 0;
+    int64_t send_time_us = 0;  // By the master's Clock, so only its changes have a meaning.
   };
 
   // On a follower.
@@ -31,11 +33,20 @@ class LagMonitor {
   // Call when the master changes.
   void reset_lags() { *this = {}; }
 
+  // Returns the round trip to the master over empty links.
+  Duration record_round_trip(Duration round_trip, TimePoint now) {
+    return round_trip_.add_sample(round_trip, now);
+  }
+
   Duration get_own_lag() const { return own_lag_; }
   // The lowest lag that all voters of some quorum have.
   Duration get_quorum_lag(TimePoint now) const;
 
  private:
+  static constexpr int kDriftDivisor = 1000;  // Faster than any two clocks drift apart.
+
+  DriftingMinimum probe_delay_{kDriftDivisor};  // With the offset between the clocks.
+  DriftingMinimum round_trip_{kDriftDivisor};
   std::deque<std::pair<Index, TimePoint>> pending_probes_;
   bool has_new_probe_ = false;
   Duration own_lag_{};

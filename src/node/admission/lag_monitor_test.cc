@@ -12,8 +12,10 @@ constexpr TimePoint kStart = TimePoint() + std::chrono::hours(1);
 TEST(LagMonitorTest, OwnLagIsTheAgeOfTheOldestProbeThatIsNotInstalled) {
   LagMonitor monitor;
   monitor.record_probe({Index{10}}, kStart);
-  monitor.record_probe({Index{20}}, kStart + milliseconds(10));
-  EXPECT_EQ(monitor.update_own_lag(Index{15}, kStart + milliseconds(40)), milliseconds(30));
+  // It was sent 10 ms after the first, and waited 15 ms on the link.
+  monitor.record_probe({.installed_index = Index{20}, .send_time_us = 10'000}, kStart + milliseconds(25));
+  const std::optional<Duration> lag = monitor.update_own_lag(Index{15}, kStart + milliseconds(40));
+  EXPECT_EQ(std::chrono::round<milliseconds>(lag.value()), milliseconds(30));
   EXPECT_EQ(monitor.update_own_lag(Index{20}, kStart + milliseconds(50)), std::nullopt);
   EXPECT_EQ(monitor.get_own_lag(), Duration());
 }

@@ -20,9 +20,12 @@ constexpr Duration kPausingQueueDelay = milliseconds(200);
 // first writes alone fill the limit, refusals start when the backlog has not shrunk for kOverfullTimeout, or
 // at once if arrivals are twice the completions.
 constexpr size_t kMaxPausedConnectionCount = 128;
-constexpr Duration kOverfullTimeout = milliseconds(1000);
-// Clients that time out multiply the load, so this many retries for each completion start refusals at once.
-constexpr int kStormRetryPercent = 20;
+constexpr Duration kOverfullTimeout = milliseconds(300);
+// Clients that time out multiply the load. So refusals start at once if the retries of kRetryPeriod are this
+// share of a backlog that would fill the pausing limit.
+constexpr int kStormRetryPercent = 10;
+constexpr Duration kRetryPeriod = milliseconds(100);
+constexpr size_t kMinStormWriteCount = 64;
 // While nothing completes there is no queue delay to measure. The writes that arrive in this long are kept.
 constexpr Seconds kMaxStallBacklog{1.5};
 constexpr Duration kMinStallDuration = milliseconds(200);
@@ -30,9 +33,9 @@ constexpr Duration kMinStallDuration = milliseconds(200);
 constexpr Duration kRecoveryDuration = milliseconds(500);
 constexpr double kMinWriteCount = 16;
 // For one round.
-constexpr double kMinLimitFactor = 0.7;
+constexpr double kMinLimitFactor = 0.5;
 constexpr double kMinRateFactor = 0.9;  // The start of a stall must not lower the estimate much.
-constexpr double kMaxLimitFactor = 2;
+constexpr double kMaxLimitFactor = 1.5;
 constexpr double kEmptyQueueLimitFactor = 1.3;
 
 }  // namespace
@@ -55,8 +58,10 @@ void OverloadController::update_limit(const Load& load, TimePoint now) {
     limit_.reset();
     overfull_.reset();
     recent_rounds_ = {};
+    retry_count_ = 0;
     round_ = {.start = now, .first_refusal_count = load.refusal_count};
   }
+  if (!is_refusing() && detect_storm(load, now)) return start_refusals(now);
   if (!is_refusing() && round_.completion_count == 0 && now - round_.start > kMinStallDuration &&
       load.connection_count >= kMaxPausedConnectionCount &&
       static_cast<double>(load.outstanding_count) > completion_rate_ * kMaxStallBacklog.count()) {
@@ -76,8 +81,9 @@ void OverloadController::update_limit(const Load& load, TimePoint now) {
                  round.get_latency() * static_cast<int64_t>(refusal_count) / round.completion_count;
   if (recent_rounds_.front().completion_count > 0)
     completion_rate_ = std::max(get_completion_rate(), completion_rate_ * kMinRateFactor);
+  min_path_delay_.add_sample(round.get_latency() - round.get_queue_delay(), now);
   if (is_refusing()) return adjust_refusing_limit(refusal_count, load.origin_count);
-  if (has_standing_queue()) return set_pausing_limit(load, now);
+  if (has_standing_queue() || has_flood()) return set_pausing_limit(load, now);
   limit_.reset();
   overfull_.reset();
 }
@@ -85,6 +91,23 @@ void OverloadController::update_limit(const Load& load, TimePoint now) {
 bool OverloadController::has_standing_queue() const {
   return std::ranges::all_of(recent_rounds_,
                              [](const Round& round) { return round.get_queue_delay() > kTargetQueueDelay; });
+}
+
+bool OverloadController::has_flood() const {
+  return std::ranges::all_of(recent_rounds_, &Round::has_doubled_load);
+}
+
+// A flood delays the completions that would show its queue, so this needs none.
+bool OverloadController::detect_storm(const Load& load, TimePoint now) {
+  const double min_write_count = completion_rate_ * Seconds(kPausingQueueDelay).count() * 3 / 4;
+  const bool is_storm = load.is_contended && load.outstanding_count >= kMinStormWriteCount &&
+                        static_cast<double>(load.outstanding_count) > min_write_count &&
+                        retry_count_ * 100 >= load.outstanding_count * kStormRetryPercent;
+  if (now - retry_period_start_ >= kRetryPeriod) {
+    retry_period_start_ = now;
+    retry_count_ = 0;
+  }
+  return is_storm;
 }
 
 double OverloadController::get_completion_rate() const {
@@ -103,24 +126,31 @@ double OverloadController::estimate_write_count(double completion_rate, Duration
 }
 
 void OverloadController::set_pausing_limit(const Load& load, TimePoint now) {
-  set_limit(estimate_write_count(completion_rate_, kPausingQueueDelay), /*refuses=*/false);
+  // A long queue would leave a node that holds a short one no share.
+  const Duration queue_delay = load.is_any_node_refusing ? kTargetQueueDelay * 3 / 2 : kPausingQueueDelay;
+  // The latency of a flood is not a measure of its path.
+  set_limit(has_flood() ? completion_rate_ * Seconds(min_path_delay_.get_minimum() + queue_delay).count()
+                        : estimate_write_count(completion_rate_, queue_delay),
+            /*refuses=*/false);
   // Paused pipelines keep the count near the limit, on either side of it.
   const size_t near_count = limit_->write_count * 3 / 4;
   if (!load.is_contended || load.outstanding_count <= near_count) return overfull_.reset();
-  const auto has_many_retries = [](const Round& round) {
-    return round.retry_count * 100 > round.completion_count * kStormRetryPercent;
-  };
-  if (std::ranges::all_of(recent_rounds_, has_many_retries)) return start_refusals(now);
   if (load.connection_count < std::min(near_count, kMaxPausedConnectionCount)) return overfull_.reset();
-  if (!overfull_ || load.outstanding_count < overfull_->outstanding_count * 9 / 10)
-    overfull_ = {now, load.outstanding_count};
-  const bool is_flood = load.outstanding_count > limit_->write_count &&
-                        std::ranges::all_of(recent_rounds_, &Round::has_doubled_load);
+  // If pipelines hold the count at the limit, a lower one says nothing about the writes in their sockets.
+  const bool shows_backlog = load.outstanding_count > limit_->write_count * 5 / 4 ||
+                             load.outstanding_count < 2 * load.connection_count;
+  const bool is_draining =
+      overfull_ && shows_backlog && load.outstanding_count < overfull_->outstanding_count * 95 / 100;
+  if (!overfull_ || is_draining) overfull_ = {now, load.outstanding_count};
+  const bool is_flood = load.outstanding_count > limit_->write_count && has_flood();
   if (is_flood || now - overfull_->since >= kOverfullTimeout) start_refusals(now);
 }
 
+// A limit that is too low grows quickly, but one that is too high takes a round of its own latency to fall.
 void OverloadController::start_refusals(TimePoint now) {
-  set_limit(estimate_write_count(completion_rate_, kTargetQueueDelay), /*refuses=*/true);
+  set_limit(completion_rate_ * Seconds(min_path_delay_.get_minimum() + kTargetQueueDelay).count(),
+            /*refuses=*/true);
+  retry_delay_ = std::max(retry_delay_, kPausingQueueDelay);
   last_refusal_at_ = now;
 }
 
@@ -139,7 +169,9 @@ void OverloadController::adjust_refusing_limit(uint64_t refusal_count, size_t or
                               static_cast<double>(get_weight(Priority::kNormal) * origin_count);
   double factor = (estimate_write_count(rate, kTargetQueueDelay / 2) + queued_count) / write_count;
   if (round.get_queue_delay() < kTargetQueueDelay / 2) factor = std::max(factor, kEmptyQueueLimitFactor);
-  if (factor > 1 ? refusal_count == 0 : !has_standing_queue()) return;
+  if (factor > 1 ? refusal_count == 0 || round.get_queue_delay() > 2 * kTargetQueueDelay
+                 : !has_standing_queue())
+    return;
   set_limit(write_count * std::clamp(factor, kMinLimitFactor, kMaxLimitFactor), /*refuses=*/true);
 }
 

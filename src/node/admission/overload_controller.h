@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/priority.h"
-#include "base/types.h"
+#include "node/admission/drifting_minimum.h"
 
 namespace quorate::node {
 
@@ -28,7 +28,8 @@ class OverloadController {
     size_t connection_count = 0;  // Of those with an outstanding write.
     uint64_t refusal_count = 0;   // Since the node started.
     bool is_contended = false;    // Otherwise pausing suffices, since the node has very few clients.
-    size_t origin_count = 1;      // The nodes that are each due an equal share of the log.
+    bool is_any_node_refusing = false;
+    size_t origin_count = 1;  // The nodes that are each due an equal share of the log.
   };
 
   struct Limit {
@@ -40,7 +41,7 @@ class OverloadController {
 
   void record_completion(const Completion& completion);
   // A client has resent a write that was outstanding or committed.
-  void record_retry() { ++round_.retry_count; }
+  void record_retry() { ++retry_count_; }
   // Call about every 10 ms while there is a master.
   void update_limit(const Load& load, TimePoint now);
 
@@ -54,7 +55,6 @@ class OverloadController {
     TimePoint end;
     uint64_t first_refusal_count = 0;
     int64_t completion_count = 0;
-    int64_t retry_count = 0;
     Index last_index;
     size_t outstanding_count = 0;   // At its end.
     bool has_doubled_load = false;  // Its arrivals were over twice its completions.
@@ -78,6 +78,8 @@ class OverloadController {
 
   bool is_refusing() const { return limit_ && limit_->refuses; }
   bool has_standing_queue() const;
+  bool has_flood() const;
+  bool detect_storm(const Load& load, TimePoint now);
   double get_completion_rate() const;
   // The outstanding writes with which the last round would have had `queue_delay`.
   double estimate_write_count(double completion_rate, Duration queue_delay) const;
@@ -90,7 +92,10 @@ class OverloadController {
   Round round_;
   std::array<Round, 4> recent_rounds_;  // Oldest first. A stall raises the queue delay of at most two.
   std::optional<Limit> limit_;
-  double completion_rate_ = 0;  // Writes a second.
+  double completion_rate_ = 0;                             // Writes a second.
+  DriftingMinimum min_path_delay_{/*drift_divisor=*/100};  // The latency outside the queues.
+  size_t retry_count_ = 0;
+  TimePoint retry_period_start_;
   std::optional<Overfull> overfull_;
   TimePoint last_refusal_at_;
   uint64_t last_refusal_count_ = 0;

@@ -69,7 +69,8 @@ class SimulatedCluster {
         }
         if (now_.time_since_epoch() % milliseconds(10) != Duration()) continue;
         origin.controller.update_limit(
-            {origin.outstanding_count, origin.outstanding_count, origin.refusal_count, true, origins_.size()},
+            {origin.outstanding_count, origin.outstanding_count, origin.refusal_count, true,
+             std::ranges::any_of(origins_, &Origin::is_refusing), origins_.size()},
             now_);
       }
     }
@@ -84,6 +85,8 @@ class SimulatedCluster {
     Index index;
   };
   struct Origin {
+    bool is_refusing() const { return controller.get_limit() && controller.get_limit()->refuses; }
+
     OverloadController controller;
     size_t outstanding_count = 0;
     uint64_t refusal_count = 0;
@@ -93,8 +96,7 @@ class SimulatedCluster {
   void offer_write(Totals& totals) {
     const size_t origin_index = random_() % origins_.size();
     Origin& origin = origins_[origin_index];
-    const std::optional<OverloadController::Limit> limit = origin.controller.get_limit();
-    if (!limit || !limit->refuses || origin.outstanding_count < limit->write_count) {
+    if (!origin.is_refusing() || origin.outstanding_count < origin.controller.get_limit()->write_count) {
       ++origin.outstanding_count;
       queued_.push_back({origin_index, now_});
     } else {

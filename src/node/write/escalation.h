@@ -31,6 +31,7 @@ struct Escalation {
   std::vector<execution::CommandId> preparing_command_ids;  // See Engine::list_slow_preparations.
   std::optional<LagMonitor::Probe> probe;  // The only field that travels from the master, with `term`.
   std::optional<uint64_t> lag_us;          // The answer.
+  bool is_refusing = false;  // With `lag_us`: the sender refuses writes. With `probe`: some voter does.
 };
 
 // The master's end, for one term. It passes on each origin's writes once and in order, although a broken
