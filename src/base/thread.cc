@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/fatal_signals.h"
 
 namespace quorate {
@@ -15,6 +16,7 @@ std::jthread start_thread(std::string name, Callback<> function) {
   return std::jthread([name = std::move(name), function = std::move(function)]() mutable {
     pthread_setname_np(pthread_self(), name.c_str());
     install_signal_stack();
+    assign_shared_cpus();
     try {
       function();
     } catch (const std::exception& error) {

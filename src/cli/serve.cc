@@ -7,6 +7,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/fatal_signals.h"
 #include "base/memory/memory_shares.h"
 #include "base/thread.h"
@@ -58,6 +59,7 @@ class Restarter {
       flush_log();
       // With a shared descriptor table, a socket that another thread accepts next would stay open, unread.
       close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC);
+      restore_thread_cpus();
       execv("/proc/self/exe", arguments);
       spdlog::critical("cannot restart the process: {}", std::generic_category().message(errno));
       exit_process(EXIT_FAILURE);
@@ -145,6 +147,7 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
     const http::Server http_server(node_config, http::AccessPolicy(config),
                                    make_node_endpoints(config, *node, options.data_directory));
     publish_certificate_expiry(config);
+    const CpuAssigner cpu_assigner;
     spdlog::info("node {} of cluster {} serves SQL on {} and HTTP on {}", node_config.name, config.name,
                  format_address(node_config.sql_address), format_address(node_config.http_address));
 

@@ -1,8 +1,11 @@
 #include "execution/worker_pool.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
+#include "base/cpu/cpu_assignment.h"
+#include "base/cpu/cpu_plan.h"
 #include "base/thread.h"
 #include "base/wakeup.h"
 #include "execution/fair_semaphore.h"
@@ -27,16 +30,10 @@ constexpr Duration kPermitTimeout = std::chrono::seconds(1);
 // The value of task_started_at that makes a worker count as not busy.
 constexpr TimePoint kNotBusy{};
 
-int count_usable_cpus() {
-  cpu_set_t usable_cpus;
-  sched_getaffinity(0, sizeof usable_cpus, &usable_cpus);
-  return CPU_COUNT(&usable_cpus);
-}
-
 // Long tasks of all pools take turns, one on each CPU. The kernel treats all threads alike, so dozens of such
 // tasks would delay heartbeats past the election timeout. See journal/review.md.
 FairSemaphore& get_cpu_permits() {
-  static FairSemaphore permits(count_usable_cpus());
+  static FairSemaphore permits(static_cast<int>(count_process_cpus()));
   return permits;
 }
 
@@ -90,13 +87,13 @@ void WorkerPool::wake_workers() {
 void WorkerPool::pause() {
   std::unique_lock lock(mutex_);
   is_paused_ = true;
-  all_idle_.wait(lock, [&] { return idle_workers_.size() == workers_.size(); });
+  all_idle_.wait(lock, [&] { return active_count_ == 0; });
 }
 
 bool WorkerPool::try_pause() {
   const std::lock_guard lock(mutex_);
   is_paused_ = true;
-  return idle_workers_.size() == workers_.size();
+  return active_count_ == 0;
 }
 
 void WorkerPool::resume() {
@@ -148,16 +145,22 @@ size_t WorkerPool::count_busy_workers() const {
   });
 }
 
+WorkerPool::Worker& WorkerPool::start_worker() {
+  Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
+  worker.pool = this;
+  worker.thread = start_thread(options_.thread_name, [this, &worker, index = workers_.size() - 1] {
+    std::optional<WorkerCpuScope> cpu_scope;
+    if (options_.uses_reserved_cpus) cpu_scope.emplace(index);
+    run_worker(worker);
+  });
+  return worker;
+}
+
 WorkerPool::Worker* WorkerPool::activate_worker() {
-  if (idle_workers_.empty()) {
-    if (workers_.size() == options_.max_thread_count) return nullptr;
-    Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
-    worker.pool = this;
-    worker.thread = start_thread(options_.thread_name, [this, &worker] { run_worker(worker); });
-    idle_workers_.push_back(&worker);
-  }
-  Worker* worker = idle_workers_.back();
-  idle_workers_.pop_back();
+  // The first workers have the reserved CPUs, and warm caches.
+  const auto idle = std::ranges::find_if(workers_, [](const auto& worker) { return !worker->is_active; });
+  if (idle == workers_.end() && workers_.size() == options_.max_thread_count) return nullptr;
+  Worker* worker = idle != workers_.end() ? idle->get() : &start_worker();
   worker->is_active = true;
   ++active_count_;
   worker->task_started_at.store(Clock::now(), std::memory_order_relaxed);
@@ -179,7 +182,6 @@ void WorkerPool::run_worker(Worker& worker) {
       worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
       if (worker.is_active) continue;
       --active_count_;
-      idle_workers_.push_back(&worker);
       all_idle_.notify_all();
     }
   }
@@ -227,8 +229,7 @@ void WorkerPool::spin_until_ready() {
 }
 
 size_t get_default_concurrency() {
-  constexpr int kMaxUsefulConcurrency = 6;  // Past this, conflicts and the sequencer take the gain.
-  return std::clamp(count_usable_cpus() / 2, 1, kMaxUsefulConcurrency);
+  return get_worker_count(count_process_cpus());
 }
 
 }  // namespace quorate::execution

@@ -27,6 +27,7 @@ class WorkerPool {
     // Those tasks must also take one worker this long, at the recent mean time of a task.
     Duration backlog_per_worker{};
     bool is_paused = false;
+    bool uses_reserved_cpus = false;  // See WorkerCpuScope.
     // Runs one task, or returns false if none is ready.
     std::function<bool()> run_task;
     // Called often, on any thread, so it takes no lock.
@@ -71,6 +72,7 @@ class WorkerPool {
   void record_task_time(Duration task_time);
   void spin_until_ready();
   size_t count_busy_workers() const;
+  Worker& start_worker();
   Worker* activate_worker();
 
   static thread_local Worker* current_worker;
@@ -86,10 +88,9 @@ class WorkerPool {
   mutable AdaptiveMutex mutex_;
   std::condition_variable_any all_idle_;
   std::vector<std::unique_ptr<Worker>> workers_;
-  std::vector<Worker*> idle_workers_;  // A stack, so that the next worker has a warm cache.
 };
 
-// Half of the usable CPUs, since the other threads of a busy node need the rest.
+// See get_worker_count.
 size_t get_default_concurrency();
 
 }  // namespace quorate::execution

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/error.h"
 #include "base/metrics.h"
 #include "base/thread.h"
@@ -31,6 +32,7 @@ LogWriter::LogWriter(storage::Log& log, std::function<void(consensus::LogEpoch, 
       on_flushed_(std::move(on_flushed)),
       write_thread_(start_thread("log",
                                  [this] {
+                                   request_short_time_slice();
                                    while (write_wakeup_.wait()) {
                                      const TimePoint started_at = Clock::now();
                                      run_operations();

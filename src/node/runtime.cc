@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/memory/memory_shares.h"
 #include "base/thread.h"
 #include "node/format_versions.h"
@@ -79,6 +80,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
   close_idle_snapshot_sessions();
   snapshot_source_thread_ = start_io_thread("snapshot_source", snapshots_);
   disk_thread_ = start_io_thread("disk", disk_);
+  boost::asio::post(network_, request_short_time_slice);
   network_thread_ = start_io_thread("network", network_);
 }
 

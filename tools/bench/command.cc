@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/cpu/cpu_assignment.h"
 #include "tools/bench/scenario.h"
 #include "tools/dev/cluster_flags.h"
 
@@ -175,7 +176,7 @@ void add_bench_command(CLI::App& app) {
 
 void add_demo_command(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>(Arguments{.scenario = "demo"});
-  const cpu_set_t cpus = dev::get_usable_cpus();
+  const cpu_set_t cpus = get_process_cpus();
   const int core_count = CPU_COUNT(&cpus);
   size_demo_for_machine(arguments->options, core_count);
   CLI::App& command = *app.add_subcommand(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/derived_keys.h"
 #include "http/client.h"
 
@@ -54,9 +55,9 @@ void Deployment::start_local_cluster(const DeploymentOptions& options) {
     local.executable = postgres_launcher_.emplace(options.postgres_bin_directory, local).get_path();
     local.use_cpu_partition = false;  // The primary does most of the work.
   }
-  const cpu_set_t all_cpus = dev::get_usable_cpus();
+  const cpu_set_t all_cpus = get_process_cpus();
   cluster_ = std::make_unique<dev::LocalCluster>(local);
-  const cpu_set_t client_cpus = dev::get_usable_cpus();
+  const cpu_set_t client_cpus = get_process_cpus();
   topology_.has_client_cpus = CPU_EQUAL(&all_cpus, &client_cpus) == 0;
   topology_.config = cluster_->get_config();
   topology_.adds_remote_round_trips = true;

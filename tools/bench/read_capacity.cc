@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/cpu/cpu_assignment.h"
 #include "tools/bench/login.h"
 #include "tools/bench/parallel.h"
 #include "tools/bench/random.h"
@@ -20,7 +21,7 @@ constexpr size_t kPipelineDepth = 64;
 constexpr int kReplyTimeoutMs = 30'000;
 
 cpu_set_t select_core(size_t index) {
-  const cpu_set_t usable = dev::get_usable_cpus();
+  const cpu_set_t usable = get_process_cpus();
   cpu_set_t selected{};
   for (int core = 0; CPU_COUNT(&selected) == 0; ++core) {
     if (CPU_ISSET(core, &usable) && index-- == 0) CPU_SET(core, &selected);
@@ -77,7 +78,7 @@ double read_accounts(const LoadState& state, const NodeConfig& node, Random rand
 }  // namespace
 
 size_t count_node_cores(size_t node_count) {
-  const cpu_set_t cores = dev::get_usable_cpus();
+  const cpu_set_t cores = get_process_cpus();
   return std::clamp<size_t>(CPU_COUNT(&cores) * 3 / 4, 1, node_count);
 }
 
@@ -89,7 +90,7 @@ double measure_read_rate(const LoadState& state, const dev::LocalCluster& cluste
     set_node_cores(cluster, nodes[index], select_core(index % count_node_cores(nodes.size())));
   }
   const absl::Cleanup restore_cores = [&] {
-    for (const NodeConfig& node : nodes) set_node_cores(cluster, node, dev::get_usable_cpus());
+    for (const NodeConfig& node : nodes) set_node_cores(cluster, node, get_process_cpus());
   };
   std::atomic<double> rate = 0;
   run_in_parallel(nodes.size() * kConnectionsPerNode, [&](size_t index) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/cpu/cpu_assignment.h"
+
 namespace quorate::dev {
 namespace {
 
@@ -15,27 +17,21 @@ cpu_set_t make_cpu_set(std::span<const int> numbers) {
 
 }  // namespace
 
-cpu_set_t get_usable_cpus() {
-  cpu_set_t cpus;
-  sched_getaffinity(0, sizeof cpus, &cpus);
-  return cpus;
-}
-
 CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_sites) {
-  CpuPartition partition{cpus, std::vector(node_sites.back() + 1, cpus)};
-  std::vector<int> numbers;
-  for (int number = 0; number < CPU_SETSIZE; ++number) {
-    if (CPU_ISSET(number, &cpus)) numbers.push_back(number);
-  }
-  if (partition.sites.size() == 1 || numbers.size() < kMinCpusPerNode * node_sites.size()) return partition;
+  CpuPartition partition{cpus, std::vector(node_sites.size(), cpus)};
+  const std::vector<int> numbers = list_cpu_numbers(cpus);
+  if (node_sites.back() == 0 || numbers.size() < kMinCpusPerNode * (node_sites.size() + 1)) return partition;
 
-  // A follower has four shares, and the launcher six. The two near sites have one more each, for the master.
-  const size_t share_count = 4 * node_sites.size() + 8;
+  // A node and the launcher have four shares each. The nodes of the two near sites have one more, since any
+  // of them may be the master.
+  const auto count_shares = [](size_t site) -> size_t { return site < 2 ? 5 : 4; };
+  size_t share_count = 4;
+  for (const size_t site : node_sites) share_count += count_shares(site);
   std::span<const int> remaining = numbers;
-  for (size_t site = 0; site < partition.sites.size(); ++site) {
-    const size_t site_share_count = 4 * std::ranges::count(node_sites, site) + (site < 2 ? 1 : 0);
-    const size_t count = numbers.size() * site_share_count / share_count;
-    partition.sites[site] = make_cpu_set(remaining.first(count));
+  for (size_t index = 0; index < node_sites.size(); ++index) {
+    const size_t count =
+        std::max(numbers.size() * count_shares(node_sites[index]) / share_count, kMinCpusPerNode);
+    partition.nodes[index] = make_cpu_set(remaining.first(count));
     remaining = remaining.subspan(count);
   }
   partition.launcher = make_cpu_set(remaining);

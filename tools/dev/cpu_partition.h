@@ -7,18 +7,15 @@
 
 namespace quorate::dev {
 
-// The calling thread's affinity mask, which std::thread::hardware_concurrency ignores.
-cpu_set_t get_usable_cpus();
-
-// Real sites share no CPU with each other or with their clients. On one machine, a site's threads would
-// otherwise queue behind those of all others, even with CPUs idle. See journal/scheduling.md.
+// Real nodes share no CPU with each other or with their clients. On one machine, a node's threads would
+// otherwise queue behind those of all others, even with CPUs idle. See journal/cpu-assignment.md.
 struct CpuPartition {
   cpu_set_t launcher;  // For the link emulator and the load generator.
-  std::vector<cpu_set_t> sites;
+  std::vector<cpu_set_t> nodes;
 };
 
-// `node_sites` has the site index of each node, ascending. With fewer than four of `cpus` a node, every part
-// is all of them.
+// `node_sites` has the site index of each node, ascending. With one site, or fewer than four of `cpus` a node
+// and four more, every part is all of them.
 CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_sites);
 
 }  // namespace quorate::dev

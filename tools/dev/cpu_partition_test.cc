@@ -18,11 +18,11 @@ TEST(CpuPartitionTest, GivesEachCpuToOnePart) {
   const CpuPartition partition = partition_cpus(cpus, kNodeSites);
   cpu_set_t covered = partition.launcher;
   std::vector<int> counts = {CPU_COUNT(&covered)};
-  for (const cpu_set_t& site : partition.sites) {
-    CPU_OR(&covered, &covered, &site);
-    counts.push_back(CPU_COUNT(&site));
+  for (const cpu_set_t& node : partition.nodes) {
+    CPU_OR(&covered, &covered, &node);
+    counts.push_back(CPU_COUNT(&node));
   }
-  EXPECT_THAT(counts, testing::ElementsAre(6, 9, 9, 8));
+  EXPECT_THAT(counts, testing::ElementsAre(4, 5, 5, 5, 5, 4, 4));
   EXPECT_TRUE(CPU_EQUAL(&covered, &cpus));
 }
 
@@ -30,7 +30,7 @@ TEST(CpuPartitionTest, SharesASmallMachine) {
   const cpu_set_t cpus = make_even_cpus(8);
   const CpuPartition partition = partition_cpus(cpus, kNodeSites);
   EXPECT_TRUE(CPU_EQUAL(&partition.launcher, &cpus));
-  for (const cpu_set_t& site : partition.sites) EXPECT_TRUE(CPU_EQUAL(&site, &cpus));
+  for (const cpu_set_t& node : partition.nodes) EXPECT_TRUE(CPU_EQUAL(&node, &cpus));
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <random>
 
+#include "base/cpu/cpu_assignment.h"
 #include "http/client.h"
 #include "tools/dev/cluster_files.h"
 
@@ -52,8 +53,8 @@ std::vector<size_t> list_node_sites(const LocalClusterOptions& options) {
 }
 
 CpuPartition apply_cpu_partition(const LocalClusterOptions& options) {
-  const cpu_set_t cpus = get_usable_cpus();
-  if (!options.use_cpu_partition) return {cpus, std::vector(options.sites.size(), cpus)};
+  const cpu_set_t cpus = get_process_cpus();
+  if (!options.use_cpu_partition) return {cpus, std::vector(list_node_sites(options).size(), cpus)};
   CpuPartition partition = partition_cpus(cpus, list_node_sites(options));
   sched_setaffinity(0, sizeof partition.launcher, &partition.launcher);
   return partition;
@@ -349,7 +350,7 @@ void LocalCluster::start_nodes(const std::string& target) {
                                           "--node",  node,    "--data-dir", get_data_directory(node)};
     if (is_emulated())
       arguments.push_back("--peer-network-namespace=" + get_namespace_path(*network_, index));
-    const cpu_set_t& cpus = cpus_.sites[config_.nodes[index].site.front() - 'a'];
+    const cpu_set_t& cpus = cpus_.nodes[index];
     processes_[index] =
         std::make_unique<ChildProcess>(executable_, arguments, get_log_path(node), cpus, cleanup_);
   }

@@ -11,7 +11,7 @@ using std::chrono::microseconds;
 
 constexpr size_t kTasksPerWorker = 12;
 // Two workers take more CPU time for a task than one, so a second starts only for this much queued work.
-constexpr Duration kBacklogPerWorker = microseconds(1500);
+constexpr Duration kBacklogPerWorker = microseconds(500);
 // An entry holds about four page versions until it commits.
 constexpr size_t kCacheBytesPerUnappliedEntry = 64 * kKiB;
 
@@ -46,6 +46,7 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .tasks_per_worker = kTasksPerWorker,
                 .backlog_per_worker = kBacklogPerWorker,
                 .is_paused = true,
+                .uses_reserved_cpus = true,
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); },
                 .on_idle = [this] { return rounds_.end_round(); }}),
@@ -129,6 +130,7 @@ void Master::update_scheduler(TimePoint now) {
   const uint64_t unapplied_count = replica_.get_installed_index() - applied_index;
   scheduler_.tick(now, unapplied_count, replica_.get_records().get_pending_job_count());
   workers_.set_concurrency(scheduler_.get_concurrency());
+  rounds_.update_interval(applied_index + unapplied_count, now);
   parked_job_count_.store(scheduler_.get_queue().get_parked_job_count(), kRelaxed);
   set_backlog_gauges(scheduler_.get_queue().get_task_count(), unapplied_count);
 }

@@ -2,26 +2,35 @@
 
 #include <thread>
 
+#include "base/thread.h"
+
 namespace quorate::execution {
 namespace {
 
-constexpr Duration kMinInterval = std::chrono::microseconds(350);
-constexpr Duration kIntervalPerEntry = std::chrono::microseconds(14);
-constexpr Duration kMaxInterval = std::chrono::microseconds(1200);
+// A worker that will soon be idle seals the batch itself, which saves a wake-up.
+constexpr Duration kOverdueDelay = std::chrono::microseconds(200);
 
 }  // namespace
+
+RoundPacer::RoundPacer(Sequencer& sequencer)
+    : sequencer_(sequencer), seal_thread_(start_thread("seal", [this] {
+        while (seal_wakeup_.wait()) sequencer_.seal_batches();
+      })) {}
 
 bool RoundPacer::end_round() {
   const std::optional<TimePoint> started_at = sequencer_.get_batch_open_time();
   if (!started_at || is_ending_round_.exchange(true)) return false;
-  const Duration interval = kMinInterval + kIntervalPerEntry * sequencer_.seal_batches();
-  std::this_thread::sleep_until(*started_at + std::min(interval, kMaxInterval));
+  sequencer_.seal_batches();
+  std::this_thread::sleep_until(*started_at + interval_.load(std::memory_order_relaxed));
   is_ending_round_ = false;
   return true;
 }
 
 void RoundPacer::seal_if_overdue(TimePoint now) {
-  if (now - sequencer_.get_batch_open_time().value_or(now) >= kMaxInterval) sequencer_.seal_batches();
+  const TimePoint opened_at = sequencer_.get_batch_open_time().value_or(now);
+  if (now - opened_at >= interval_.load(std::memory_order_relaxed) + kOverdueDelay &&
+      overdue_batch_time_.exchange(opened_at) != opened_at)
+    seal_wakeup_.notify();
 }
 
 }  // namespace quorate::execution

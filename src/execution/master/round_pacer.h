@@ -2,26 +2,38 @@
 
 #include <atomic>
 
+#include "base/wakeup.h"
+#include "execution/master/round_interval.h"
 #include "execution/master/sequencer.h"
 
 namespace quorate::execution {
 
 // The master works in rounds: a worker executes what has queued up, seals it as a batch, and sleeps until the
-// next round. A round costs every node a flush and several wake-ups, so their interval grows with the load. A
-// command that arrives at an idle master does not wait. Thread-safe.
+// next round. A command that arrives at an idle master does not wait. Thread-safe.
 class RoundPacer {
  public:
-  explicit RoundPacer(Sequencer& sequencer) : sequencer_(sequencer) {}
+  explicit RoundPacer(Sequencer& sequencer);
+  ~RoundPacer() { seal_wakeup_.close(); }
 
   bool can_end_round() const { return sequencer_.get_batch_open_time() && !is_ending_round_; }
   // Call when no task is ready. Returns false at once unless can_end_round.
   bool end_round();
-  // Call after each task, since a busy master's queue is never empty.
+  // Call after each task, since a busy master's queue is never empty. Another thread then compresses the
+  // batch, which takes a fifth as long as its execution.
   void seal_if_overdue(TimePoint now);
+  // Call about every millisecond, on one thread at a time.
+  void update_interval(Index installed_index, TimePoint now) {
+    interval_.store(interval_source_.update(installed_index, now), std::memory_order_relaxed);
+  }
 
  private:
   Sequencer& sequencer_;
+  RoundInterval interval_source_;
+  std::atomic<Duration> interval_ = RoundInterval::kMinInterval;
   std::atomic<bool> is_ending_round_ = false;
+  std::atomic<TimePoint> overdue_batch_time_{};  // The open time of the last batch that `seal_thread_` got.
+  Wakeup seal_wakeup_;
+  std::jthread seal_thread_;
 };
 
 }  // namespace quorate::execution

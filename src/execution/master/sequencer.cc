@@ -34,7 +34,7 @@ Index Sequencer::sequence(CommandId id, std::string_view work, std::string_view 
   return index;
 }
 
-int64_t Sequencer::seal_batches() {
+void Sequencer::seal_batches() {
   static const metrics::Phase phase("compress");
   const std::lock_guard seal_lock(seal_mutex_);
   std::vector<OpenBatch> batches;
@@ -54,8 +54,6 @@ int64_t Sequencer::seal_batches() {
     replica_.end_batch({batch.last_index, term_});
     on_sealed_({std::move(batch), std::move(open.own_results)});
   }
-  return batches.empty() ? 0
-                         : static_cast<int64_t>(batches.back().last_index - batches.front().first_index + 1);
 }
 
 }  // namespace quorate::execution

@@ -21,8 +21,8 @@ class Sequencer {
     const TimePoint time = batch_opened_at_;
     return time == TimePoint::max() ? std::nullopt : std::optional(time);
   }
-  // Passes all sequenced entries to `on_sealed` before it returns, and returns their count.
-  int64_t seal_batches();
+  // Passes all sequenced entries to `on_sealed` before it returns.
+  void seal_batches();
 
  private:
   struct OpenBatch {

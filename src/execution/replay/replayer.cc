@@ -15,9 +15,9 @@ constexpr size_t kLookaheadCount = 768;
 constexpr size_t kMaxFinishedBytes = 16 * kMiB;
 constexpr size_t kMaxDecodedBytes = 4 * kMiB;
 constexpr size_t kMaxThreadCount = 48;
-constexpr size_t kEntriesPerWorker = 64;
+constexpr size_t kEntriesPerWorker = 16;
 // Two workers take more CPU time for an entry than one, so a second starts only if votes would be this late.
-constexpr Duration kBacklogPerWorker = std::chrono::microseconds(1500);
+constexpr Duration kBacklogPerWorker = std::chrono::microseconds(500);
 constexpr size_t kStartableEntriesPerWorker = 2;
 // One crash may be an accident, and a refusal can cost a snapshot.
 constexpr int kCrashesBeforeRefusal = 2;
@@ -45,6 +45,7 @@ Replayer::Replayer(Replica& replica, const CrashHistory& crashes, OriginId origi
                 .concurrency = get_default_concurrency(),
                 .tasks_per_worker = kEntriesPerWorker,
                 .backlog_per_worker = kBacklogPerWorker,
+                .uses_reserved_cpus = true,
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); }}) {}
 

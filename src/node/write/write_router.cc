@@ -5,11 +5,10 @@
 #include "node/upstream.h"
 
 namespace quorate::node {
+
 namespace {
 
-// Under load, the writes of about this long share a message and a worker's wake-up. A node far from
-// the master waits longer if they can then go with a vote.
-constexpr Duration kEscalationInterval = std::chrono::microseconds(500);
+constexpr Duration kRefusalReportLifetime = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -39,9 +38,11 @@ TimePoint WriteRouter::escalate_if_due(TimePoint now, const consensus::Core* cor
   if (target_ && now >= next_quorum_report_at_) report_quorum_connection(now, *core);
   const std::optional<Duration> round_trip = target_ ? core->get_round_trip(target_->master) : std::nullopt;
   const Duration max_delay = round_trip ? std::min(core->get_piggyback_delay(), *round_trip / 4) : Duration();
-  if (max_delay <= kEscalationInterval)
-    return pacer_.run_if_due(now, kEscalationInterval / 2, kEscalationInterval);
-  return pacer_.run_if_due(now, core->has_just_voted() ? kEscalationInterval / 2 : max_delay, max_delay);
+  // Under load, the writes of about this long share a message and a worker's wake-up. A node far from
+  // the master waits longer if they can then go with a vote.
+  const Duration interval = round_interval_ / 2;
+  if (max_delay <= interval) return pacer_.run_if_due(now, interval / 2, interval);
+  return pacer_.run_if_due(now, core->has_just_voted() ? interval / 2 : max_delay, max_delay);
 }
 
 void WriteRouter::process_requests() {
@@ -75,23 +76,29 @@ void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
 }
 
 void WriteRouter::exchange_lags(const consensus::Core& core, Index installed_index, TimePoint now) {
+  round_interval_ = round_interval_source_.update(installed_index, now);
   if (!target_) return;
+  get_admission().set_any_node_refusing(now < refusal_report_expiry_);
   get_admission().set_origin_count(
       std::ranges::count_if(core.get_membership().members, &consensus::Member::is_voter));
   if (target_->master != self_) {
     if (const std::optional<Duration> lag = lags_.update_own_lag(installed_index, now))
-      send_escalation({.term = target_->term, .lag_us = *lag / std::chrono::microseconds(1)});
+      send_escalation({.term = target_->term,
+                       .lag_us = *lag / std::chrono::microseconds(1),
+                       .is_refusing = get_admission().is_refusing()});
   } else if (installed_index > core.get_commit_index()) {
     const consensus::Quorum quorum({core.get_membership()});
     const auto is_reachable = [&](NodeId node) { return node == self_ || core.get_round_trip(node); };
     const Escalation message{.term = target_->term,
-                             .probe = lags_.make_probe(installed_index, quorum, is_reachable, now)};
+                             .probe = lags_.make_probe(installed_index, quorum, is_reachable, now),
+                             .is_refusing = get_admission().is_refusing() || now < refusal_report_expiry_};
     for (const NodeId voter : quorum.get_voters()) {
       if (voter != self_ && is_reachable(voter)) send_message(voter, message);
     }
   }
-  const Duration round_trip =
-      target_->master == self_ ? Duration() : core.get_round_trip(target_->master).value_or(Duration());
+  const std::optional<Duration> sample =
+      target_->master == self_ ? std::nullopt : core.get_round_trip(target_->master);
+  const Duration round_trip = sample ? lags_.record_round_trip(*sample, now) : Duration();
   tracker_.set_path_delays(round_trip + lags_.get_own_lag(), lags_.get_quorum_lag(now));
 }
 
@@ -109,6 +116,7 @@ void WriteRouter::send_message(NodeId peer, const Escalation& escalation) {
 void WriteRouter::receive_escalation(NodeId peer, const Escalation& escalation, const consensus::Core& core) {
   if (escalation.probe || escalation.lag_us) {
     if (!target_ || target_->term != escalation.term) return;
+    if (escalation.is_refusing) refusal_report_expiry_ = Clock::now() + kRefusalReportLifetime;
     if (escalation.probe) return lags_.record_probe(*escalation.probe, Clock::now());
     return lags_.record_follower_lag(peer, std::chrono::microseconds(*escalation.lag_us));
   }

@@ -61,12 +61,15 @@ class WriteRouter {
 
   Mailbox<Request> requests_;
   Pacer pacer_;
+  execution::RoundInterval round_interval_source_;
+  Duration round_interval_ = execution::RoundInterval::kMinInterval;
   WriteTracker tracker_;
   std::optional<Target> target_;
 
   Term filter_term_;
   EscalationFilter filter_;
   LagMonitor lags_;
+  TimePoint refusal_report_expiry_;  // See Escalation::is_refusing.
   PreparationTable preparations_;
   TimePoint next_quorum_report_at_;
 };

@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/descriptor_shares.h"
 #include "base/memory/memory_shares.h"
 #include "pgwire/auth/login.h"
@@ -23,7 +24,7 @@ constexpr std::chrono::milliseconds kFullPollInterval{5};
 constexpr int kLoginNiceIncrement = 5;
 
 size_t choose_loop_count(size_t cores_per_loop, size_t max_count) {
-  return std::clamp<size_t>(std::thread::hardware_concurrency() / cores_per_loop, 1, max_count);
+  return std::clamp<size_t>(count_process_cpus() / cores_per_loop, 1, max_count);
 }
 
 [[noreturn]] void throw_listen_error(const Address& address, const boost::system::error_code& error) {

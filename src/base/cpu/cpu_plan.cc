@@ -1,0 +1,49 @@
+#include "base/cpu/cpu_plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace quorate {
+namespace {
+
+constexpr size_t kMaxUsefulWorkerCount = 6;  // Past this, conflicts and the sequencer take the gain.
+// With fewer, one reserved CPU would leave the other threads too little for a step in the load.
+constexpr size_t kMinCpuCount = 4;
+constexpr size_t kMinSharedCpuCount = 2;
+constexpr double kMaxSharedCpuLoad = 0.8;
+// An idle neighbor cannot be told from none, so ownership needs this much usage as its evidence.
+constexpr double kMinOwnUsage = 0.15;
+// The kernel's own threads work for the node too. Ownership starts below this share of the node's usage, and
+// ends above that share plus kMaxForeignUsage.
+constexpr double kMaxForeignShare = 0.3;
+constexpr double kMaxForeignUsage = 0.4;
+constexpr Duration kSharingMemory = std::chrono::seconds(5);
+constexpr double kSmoothingFactor = 0.3;
+constexpr double kDemandDecay = 0.9;
+
+}  // namespace
+
+size_t get_worker_count(size_t cpu_count) {
+  return std::clamp<size_t>(cpu_count < kMinCpuCount ? cpu_count / 2 : (cpu_count + 1) / 2, 1,
+                            kMaxUsefulWorkerCount);
+}
+
+size_t CpuPlan::update(const Usage& usage, TimePoint now) {
+  own_usage_ = std::lerp(own_usage_, usage.workers + usage.other_threads, kSmoothingFactor);
+  other_process_usage_ = std::lerp(other_process_usage_, usage.other_processes, kSmoothingFactor);
+  other_thread_demand_ = std::max(other_thread_demand_ * kDemandDecay, usage.other_threads);
+  const double excess_usage = other_process_usage_ - own_usage_ * kMaxForeignShare;
+  if (excess_usage > kMaxForeignUsage) {
+    owns_cpus_ = false;
+    shared_until_ = now + kSharingMemory;
+  } else if (excess_usage < 0 && own_usage_ > kMinOwnUsage && now >= shared_until_) {
+    owns_cpus_ = true;
+  }
+  if (!owns_cpus_ || usage.cpu_count < kMinCpuCount) return 0;
+  const size_t shared_count =
+      std::clamp(static_cast<size_t>(std::ceil(other_thread_demand_ / kMaxSharedCpuLoad)), kMinSharedCpuCount,
+                 usage.cpu_count);
+  return std::min(get_worker_count(usage.cpu_count), usage.cpu_count - shared_count);
+}
+
+}  // namespace quorate

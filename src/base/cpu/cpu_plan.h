@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/types.h"
+
+namespace quorate {
+
+// Decides how many CPUs are reserved for one worker each.
+//
+// The kernel often wakes two workers on one CPU while others are idle, most of all in a virtual machine.
+// Entries are installed in order, so the worker that waits delays every vote for milliseconds. A reserved CPU
+// prevents that, but harms a node that shares its CPUs, since the kernel can then not move the worker. So
+// CPUs are reserved only while the node has been seen to own them. See journal/cpu-assignment.md.
+// Not thread-safe.
+class CpuPlan {
+ public:
+  // Of one period, in CPUs.
+  struct Usage {
+    size_t cpu_count = 0;  // That the process may run on.
+    double workers = 0;
+    double other_threads = 0;
+    double other_processes = 0;  // On those CPUs.
+  };
+
+  // Returns the number of reserved CPUs, which is at most get_worker_count(usage.cpu_count).
+  size_t update(const Usage& usage, TimePoint now);
+
+ private:
+  bool owns_cpus_ = false;
+  TimePoint shared_until_;
+  double other_thread_demand_ = 0;  // The recent peak.
+  double other_process_usage_ = 0;  // The recent mean. The kernel counts it in ticks, so one period is noisy.
+  double own_usage_ = 0;            // Likewise.
+};
+
+// The workers that a pool should run at once: about half of the CPUs, since the other threads need the rest.
+size_t get_worker_count(size_t cpu_count);
+
+}  // namespace quorate

@@ -1,0 +1,52 @@
+#include "base/cpu/cpu_plan.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate {
+namespace {
+
+class CpuPlanTest : public testing::Test {
+ protected:
+  // Returns the reserved CPUs after `period_count` periods of 100 ms.
+  size_t report_usage(const CpuPlan::Usage& usage, int period_count = 10) {
+    size_t reserved_count = 0;
+    while (period_count-- > 0) reserved_count = plan_.update(usage, now_ += std::chrono::milliseconds(100));
+    return reserved_count;
+  }
+
+  CpuPlan plan_;
+  TimePoint now_;
+};
+
+TEST_F(CpuPlanTest, ReservesOnlyAfterALoadWithoutOtherProcesses) {
+  EXPECT_EQ(report_usage({5, 0, 0.01, 0}), 0);
+  EXPECT_EQ(report_usage({5, 0.1, 0.2, 0.02}), 3);
+  EXPECT_EQ(report_usage({5, 0, 0.01, 0}), 3);
+}
+
+TEST_F(CpuPlanTest, NodesThatShareCpusReserveNone) {
+  EXPECT_EQ(report_usage({32, 0.1, 0.2, 0.3}), 0);
+  EXPECT_EQ(report_usage({32, 1, 1, 2}), 0);
+}
+
+TEST_F(CpuPlanTest, AnotherProcessEndsTheReservationForSomeSeconds) {
+  EXPECT_EQ(report_usage({8, 0.5, 0.5, 0}), 4);
+  EXPECT_EQ(report_usage({8, 0.5, 0.5, 2}, /*period_count=*/2), 0);
+  EXPECT_EQ(report_usage({8, 0.5, 0.5, 0}, /*period_count=*/30), 0);
+  EXPECT_EQ(report_usage({8, 0.5, 0.5, 0}, /*period_count=*/30), 4);
+}
+
+TEST_F(CpuPlanTest, BusyReadersTakeTheReservedCpusBack) {
+  size_t reserved_count = report_usage({8, 0.1, 1, 0});
+  for (int period = 0; period < 4; ++period)
+    reserved_count =
+        report_usage({8, 0.1, static_cast<double>(8 - reserved_count) - 0.1, 0}, /*period_count=*/1);
+  EXPECT_EQ(reserved_count, 0);
+}
+
+TEST_F(CpuPlanTest, SmallMachineReservesNone) {
+  EXPECT_EQ(report_usage({3, 0.5, 0.5, 0}), 0);
+}
+
+}  // namespace
+}  // namespace quorate

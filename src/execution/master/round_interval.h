@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace quorate::execution {
+
+// The time between the master's rounds, by the rate of the log. A round costs every node a flush and several
+// wake-ups, and a command waits for about two intervals. So rounds are short while there is CPU time to
+// spare, and grow towards the peak. See journal/short-rounds.md. Not thread-safe.
+class RoundInterval {
+ public:
+  static constexpr Duration kMinInterval = std::chrono::microseconds(400);
+  static constexpr Duration kMaxInterval = std::chrono::microseconds(1200);
+
+  // `index` is the end of the log at `now`. Returns the interval.
+  Duration update(Index index, TimePoint now) {
+    const Duration elapsed = now - sampled_at_;
+    if (elapsed < kSampleDuration) return interval_;
+    const auto entry_count = static_cast<double>(index - std::min(sampled_index_, index));
+    const double rate =
+        sampled_at_ == TimePoint() ? 0 : entry_count / std::chrono::duration<double>(elapsed).count();
+    const double load =
+        std::clamp((rate - kMaxShortRoundRate) / (kMinLongRoundRate - kMaxShortRoundRate), 0.0, 1.0);
+    sampled_at_ = now;
+    sampled_index_ = index;
+    return interval_ =
+               kMinInterval + std::chrono::duration_cast<Duration>((kMaxInterval - kMinInterval) * load);
+  }
+
+ private:
+  static constexpr Duration kSampleDuration = std::chrono::milliseconds(20);
+  // Entries a second.
+  static constexpr double kMaxShortRoundRate = 50'000;
+  static constexpr double kMinLongRoundRate = 130'000;
+
+  TimePoint sampled_at_;
+  Index sampled_index_;
+  Duration interval_ = kMinInterval;
+};
+
+}  // namespace quorate::execution
