@@ -13,9 +13,10 @@ class ClientGateway final : public Database {
   ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads);
 
   void submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) override;
-  bool must_pause_writes(Priority priority, const ClientLoad& load) const override {
-    return writes_.get_admission().must_pause(priority, load);
+  AdmissionVerdict check_admission(Priority priority, const ClientLoad& load) const override {
+    return writes_.get_admission().check_write(priority, load);
   }
+  Error refuse_write(Priority priority) override { return writes_.get_admission().refuse_write(priority); }
   void cancel_writes(ConnectionId connection_id) override { writes_.cancel(connection_id); }
   void begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) override;
   void run_on_reader(Callback<> task) override { readers_.post(std::move(task)); }

@@ -98,8 +98,10 @@ class Database {
   // Executes `request` on the master. One connection's writes execute in the order of these calls, but
   // their callbacks may come in any order, on any thread, even inside the call. They must not block.
   virtual void submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) = 0;
-  // Whether the connection should read no further command until one of its writes has an outcome.
-  virtual bool must_pause_writes(Priority priority, const ClientLoad& load) const = 0;
+  // Is cheap, so that a connection can ask before it decodes a write. submit_write decides again.
+  virtual AdmissionVerdict check_admission(Priority priority, const ClientLoad& load) const = 0;
+  // Counts a refusal after kRefuse, and returns its error.
+  virtual Error refuse_write(Priority priority) = 0;
   // Tries to stop the connection's unfinished writes, after a cancel request or a disconnection.
   virtual void cancel_writes(ConnectionId connection_id) = 0;
 

@@ -27,8 +27,13 @@ class TestDatabase final : public node::Database {
   void submit_write(node::WriteRequest request, Callback<node::WriteOutcome> on_outcome) override {
     writes.push_back({std::move(request), std::move(on_outcome)});
   }
-  bool must_pause_writes(Priority /*priority*/, const node::ClientLoad& load) const override {
-    return load.write_count >= max_connection_write_count;
+  node::AdmissionVerdict check_admission(Priority /*priority*/, const node::ClientLoad& load) const override {
+    if (refuses_writes) return node::AdmissionVerdict::kRefuse;
+    return load.write_count >= max_connection_write_count ? node::AdmissionVerdict::kPause
+                                                          : node::AdmissionVerdict::kAdmit;
+  }
+  Error refuse_write(Priority /*priority*/) override {
+    return {sqlstate::kBusy, "the cluster is overloaded", "retry_after_ms=100"};
   }
   void cancel_writes(node::ConnectionId /*connection_id*/) override { ++cancel_count; }
   void begin_local(node::SnapshotRequest request, Callback<node::LocalTransactionOrError> on_ready) override {
@@ -80,6 +85,7 @@ class TestDatabase final : public node::Database {
   Index commit_index{1};
   uint64_t schema_version = 1;
   size_t max_connection_write_count = SIZE_MAX;
+  bool refuses_writes = false;  // Only in check_admission.
   bool holds_snapshots = false;
   bool has_quorum = true;
 
@@ -124,7 +130,8 @@ class TestDatabase final : public node::Database {
   sql::StatementResult run_statement(const std::string& text, Index index) const {
     if (has_word(text, "duplicate"))
       throw SqlException(Error{.sqlstate = sqlstate::kUniqueViolation, .position = 1});
-    sql::StatementResult result{sql::parse_statement(text).verb, get_columns(text)};
+    sql::StatementResult result{text.starts_with("SELECT") ? "SELECT" : sql::parse_statement(text).verb,
+                                get_columns(text)};
     result.values.resize(row_count * result.columns.size(), static_cast<int64_t>(index.value));
     return result;
   }

@@ -168,7 +168,7 @@ TokenKind Tokenizer::scan_operator() {
        {"!~~*", "!~~", "~~*", "~~", "||/", "=>", "->>", "!~*", "#>>", "::", "||",
         "->",   "<=",  ">=",  "<>", "!=",  "==", "<<",  ">>",  "!~",  "~*", "@>",
         "<@",   "@@",  "@?",  "#>", "#-",  "?|", "?&",  "&&",  "^@",  "|/"}) {
-    if (text_.substr(offset_).starts_with(symbol)) {
+    if (symbol.front() == first && text_.substr(offset_).starts_with(symbol)) {
       offset_ += symbol.size();
       return TokenKind::kOperator;
     }

@@ -1,5 +1,7 @@
 #include "node/admission/admission.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <random>
 
@@ -40,29 +42,38 @@ Error make_busy_error(Duration retry_delay) {
   thread_local std::minstd_rand random{std::random_device()()};
   const int64_t delay_ms = std::clamp(retry_delay, kMinRetryDelay, kMaxRetryDelay) / milliseconds(1);
   return {sqlstate::kBusy, "the cluster is overloaded",
-          fmt::format("retry_after_ms={}", std::uniform_int_distribution(delay_ms, 3 * delay_ms)(random))};
+          fmt::format(FMT_COMPILE("retry_after_ms={}"),
+                      std::uniform_int_distribution(delay_ms, 3 * delay_ms)(random))};
 }
 
-bool Admission::must_pause(Priority priority, const ClientLoad& client) const {
-  if (client.write_count == 0) return false;
-  const bool is_memory_short =
-      is_memory_short_ || get_class(priority).outstanding_count * 100 >=
-                              get_memory_shares().outstanding_write_count * kPausingMemoryPercent;
-  if (!is_within_limit(priority, client)) return !refuses_excess(priority, client);
-  return is_memory_short && client.write_count >= kMinPausedWriteCount;
-}
-
-std::optional<Error> Admission::admit_write(Priority priority, const ClientLoad& client) {
-  PriorityClass& target = get_class(priority);
-  if (target.outstanding_count < get_memory_shares().outstanding_write_count &&
-      (is_within_limit(priority, client) || !refuses_excess(priority, client))) {
-    ++target.outstanding_count;
-    // Otherwise a flood would pass as a few connections until the network thread has counted them.
-    if (client.write_count == 0) ++target.busy_connection_count;
-    return std::nullopt;
+AdmissionVerdict Admission::check_write(Priority priority, const ClientLoad& client) const {
+  const PriorityClass& target = get_class(priority);
+  const size_t outstanding_count = target.outstanding_count;
+  const size_t max_count = get_memory_shares().outstanding_write_count;
+  if (!is_within_limit(priority, client)) {
+    if (target.refuses || (client.is_overdue && is_contended_)) return AdmissionVerdict::kRefuse;
+    if (client.write_count > 0) return AdmissionVerdict::kPause;
   }
+  if (client.write_count >= kMinPausedWriteCount &&
+      (is_memory_short_ || outstanding_count * 100 >= max_count * kPausingMemoryPercent))
+    return AdmissionVerdict::kPause;
+  return outstanding_count < max_count ? AdmissionVerdict::kAdmit : AdmissionVerdict::kRefuse;
+}
+
+Error Admission::refuse_write(Priority priority) {
+  PriorityClass& target = get_class(priority);
   ++target.refusal_count;
   return make_busy_error(target.retry_delay);
+}
+
+// A write that should have paused has been read already.
+std::optional<Error> Admission::admit_write(Priority priority, const ClientLoad& client) {
+  if (check_write(priority, client) == AdmissionVerdict::kRefuse) return refuse_write(priority);
+  PriorityClass& target = get_class(priority);
+  ++target.outstanding_count;
+  // Otherwise a flood would pass as a few connections until the network thread has counted them.
+  if (client.write_count == 0) ++target.busy_connection_count;
+  return std::nullopt;
 }
 
 bool Admission::is_within_limit(Priority priority, const ClientLoad& client) const {
@@ -73,10 +84,6 @@ bool Admission::is_within_limit(Priority priority, const ClientLoad& client) con
   const size_t connection_count = std::max<size_t>(target.busy_connection_count, 1);
   if (client.write_count < max_write_count / connection_count / 4) return true;
   return client.write_count == 0 && connection_count < kGuaranteedConnectionCount;
-}
-
-bool Admission::refuses_excess(Priority priority, const ClientLoad& client) const {
-  return get_class(priority).refuses || (client.is_overdue && is_contended_);
 }
 
 void Admission::set_outstanding_bytes(size_t byte_count) {

@@ -17,8 +17,9 @@ namespace quorate::node {
 // nothing. The others run on the network thread.
 class Admission {
  public:
-  // Whether the connection should first wait for one of its writes to end. Thread-safe.
-  bool must_pause(Priority priority, const ClientLoad& client) const;
+  // Both are thread-safe.
+  AdmissionVerdict check_write(Priority priority, const ClientLoad& client) const;
+  Error refuse_write(Priority priority);
   // Returns 53000, or nullopt after counting the write as outstanding. Thread-safe.
   std::optional<Error> admit_write(Priority priority, const ClientLoad& client);
   // Call once for each admitted write, whatever its outcome.
@@ -53,9 +54,9 @@ class Admission {
     std::atomic<bool> refuses = false;
     std::atomic<Duration> retry_delay{};
 
-    std::atomic<size_t> outstanding_count = 0;
+    alignas(64) std::atomic<size_t> outstanding_count = 0;
     std::atomic<size_t> busy_connection_count = 0;
-    std::atomic<uint64_t> refusal_count = 0;
+    alignas(64) std::atomic<uint64_t> refusal_count = 0;
 
     alignas(64) OverloadController controller;
   };
@@ -63,7 +64,6 @@ class Admission {
   PriorityClass& get_class(Priority priority) { return classes_[static_cast<size_t>(priority)]; }
   const PriorityClass& get_class(Priority priority) const { return classes_[static_cast<size_t>(priority)]; }
   bool is_within_limit(Priority priority, const ClientLoad& client) const;
-  bool refuses_excess(Priority priority, const ClientLoad& client) const;
 
   std::array<PriorityClass, kPriorityCount> classes_{
       PriorityClass(Priority::kHigh), PriorityClass(Priority::kNormal), PriorityClass(Priority::kLow)};

@@ -31,6 +31,10 @@ class AdmissionTest : public testing::Test {
     }
   }
 
+  bool must_pause(Priority priority, const ClientLoad& client) const {
+    return admission_.check_write(priority, client) == AdmissionVerdict::kPause;
+  }
+
   void release_writes(size_t write_count) {
     while (write_count-- > 0) admission_.release_write(kNormal);
   }
@@ -40,26 +44,26 @@ class AdmissionTest : public testing::Test {
 };
 
 TEST_F(AdmissionTest, StandingQueuePausesPipelinesAndRefusesNothing) {
-  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(must_pause(kNormal, kDeepPipeline));
   report_queue(10, milliseconds(10'000));
-  EXPECT_TRUE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_TRUE(must_pause(kNormal, kDeepPipeline));
   EXPECT_FALSE(admission_.admit_write(kNormal, kDeepPipeline));
-  EXPECT_FALSE(admission_.must_pause(kNormal, {.write_count = 10}));
-  EXPECT_FALSE(admission_.must_pause(Priority::kLow, kDeepPipeline));
+  EXPECT_FALSE(must_pause(kNormal, {.write_count = 10}));
+  EXPECT_FALSE(must_pause(Priority::kLow, kDeepPipeline));
   release_writes(kOutstandingCount - 1000);
-  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(must_pause(kNormal, kDeepPipeline));
 }
 
 TEST_F(AdmissionTest, OverduePipelineIsRefusedUnlessItIsAlone) {
   constexpr ClientLoad kOverduePipeline{.write_count = 10'000, .is_overdue = true};
   report_queue(10, milliseconds(200));
-  EXPECT_FALSE(admission_.must_pause(kNormal, kOverduePipeline));
+  EXPECT_FALSE(must_pause(kNormal, kOverduePipeline));
   const std::optional<Error> error = admission_.admit_write(kNormal, kOverduePipeline);
   ASSERT_TRUE(error);
   EXPECT_EQ(error->sqlstate, "53000");
   EXPECT_THAT(error->detail, testing::MatchesRegex("retry_after_ms=[0-9]+"));
   report_queue(1, milliseconds(200), /*are_retries=*/true);
-  EXPECT_TRUE(admission_.must_pause(kNormal, kOverduePipeline));
+  EXPECT_TRUE(must_pause(kNormal, kOverduePipeline));
   EXPECT_FALSE(admission_.admit_write(kNormal, kOverduePipeline));
 }
 
@@ -68,7 +72,7 @@ TEST_F(AdmissionTest, ManyConnectionsAreRefusedOnceTheOverloadHasLasted) {
   EXPECT_FALSE(admission_.admit_write(kNormal, {}));
   report_queue(1000, milliseconds(200));
   EXPECT_TRUE(admission_.admit_write(kNormal, {}));
-  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(must_pause(kNormal, kDeepPipeline));
   EXPECT_FALSE(admission_.admit_write(Priority::kLow, {}));
   release_writes(kOutstandingCount);
   EXPECT_FALSE(admission_.admit_write(kNormal, {}));
@@ -83,17 +87,17 @@ TEST_F(AdmissionTest, RetriesStartRefusalsAtOnceButSpareLightConnections) {
 TEST_F(AdmissionTest, LimitIsRemovedWithoutRefusals) {
   report_queue(15, milliseconds(150), /*are_retries=*/true);
   admission_.update_limits(now_ + milliseconds(600));
-  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(must_pause(kNormal, kDeepPipeline));
   EXPECT_FALSE(admission_.admit_write(kNormal, kDeepPipeline));
 }
 
 TEST_F(AdmissionTest, PipelinesPauseBeforeTheLimitsOnMemoryRefuseOthers) {
   admission_.set_outstanding_bytes(get_memory_shares().outstanding_write_bytes);
-  EXPECT_TRUE(admission_.must_pause(kNormal, kDeepPipeline));
-  EXPECT_FALSE(admission_.must_pause(kNormal, {.write_count = 1}));
+  EXPECT_TRUE(must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(must_pause(kNormal, {.write_count = 1}));
   admission_.set_outstanding_bytes(0);
   size_t outstanding_count = kOutstandingCount;
-  for (; !admission_.must_pause(kNormal, kDeepPipeline); ++outstanding_count)
+  for (; !must_pause(kNormal, kDeepPipeline); ++outstanding_count)
     ASSERT_FALSE(admission_.admit_write(kNormal, kDeepPipeline));
   while (!admission_.admit_write(kNormal, {})) ++outstanding_count;
   EXPECT_EQ(outstanding_count, get_memory_shares().outstanding_write_count);

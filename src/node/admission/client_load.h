@@ -12,4 +12,11 @@ struct ClientLoad {
   bool is_overdue = false;  // Admission has delayed its next command by more than kMaxInputDelay.
 };
 
+// What would happen to a connection's next write.
+enum class AdmissionVerdict : uint8_t {
+  kAdmit,
+  kPause,  // The connection should read no further command until one of its writes has an outcome.
+  kRefuse,
+};
+
 }  // namespace quorate::node

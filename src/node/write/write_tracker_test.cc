@@ -210,7 +210,7 @@ TEST_F(WriteTrackerTest, OnlyTheSharedQueuesPausePipelines) {
     }
     Admission& admission = tracker_.get_admission();
     for (int count = 0; count < 100; ++count) admission.admit_write(Priority::kNormal, {1});
-    const bool is_paused = admission.must_pause(Priority::kNormal, {100});
+    const bool is_paused = admission.check_write(Priority::kNormal, {100}) == AdmissionVerdict::kPause;
     for (int count = 0; count < 100; ++count) admission.release_write(Priority::kNormal);
     return is_paused;
   };

@@ -62,9 +62,9 @@ void append_error(std::string& output, const Error& error, Severity severity) {
   const auto add_field = [&](char code, std::string_view value) {
     if (!value.empty()) message.add_byte(code).add_string(sql::replace_invalid_utf8(value));
   };
-  add_field('S', kSeverityNames[static_cast<size_t>(severity)]);
-  add_field('V', kSeverityNames[static_cast<size_t>(severity)]);
-  add_field('C', error.sqlstate);
+  const std::string_view severity_name = kSeverityNames[static_cast<size_t>(severity)];
+  message.add_byte('S').add_string(severity_name).add_byte('V').add_string(severity_name);
+  message.add_byte('C').add_string(error.sqlstate);
   message.add_byte('M').add_string(sql::replace_invalid_utf8(error.message));
   add_field('D', error.detail);
   add_field('H', error.hint);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <concepts>
 #include <string>
@@ -11,7 +12,8 @@ namespace quorate::pgwire {
 class MessageWriter {
  public:
   MessageWriter(std::string& output, char type) : output_(output), length_offset_(output.size() + 1) {
-    add_byte(type).add_int32(0);
+    const std::array<char, 1 + sizeof(uint32_t)> header = {type};
+    add_bytes({header.data(), header.size()});
   }
 
   MessageWriter& add_byte(char byte) {

@@ -68,9 +68,13 @@ class DatabaseClient {
 
   // See node::ClientLoad::is_overdue.
   void set_input_overdue(bool is_overdue) { load_.is_overdue = is_overdue; }
-  // See node::Database::must_pause_writes.
+  // See node::AdmissionVerdict.
   bool must_pause_writes() const {
-    return load_.write_count != 0 && database_.must_pause_writes(last_write_priority_, load_);
+    return load_.write_count != 0 &&
+           database_.check_admission(last_write_priority_, load_) == node::AdmissionVerdict::kPause;
+  }
+  bool must_refuse_write(Priority priority) const {
+    return database_.check_admission(priority, load_) == node::AdmissionVerdict::kRefuse;
   }
 
   template <typename Handler>

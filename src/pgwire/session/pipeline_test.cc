@@ -93,6 +93,19 @@ TEST_F(PipelineTest, StopsReadingWhileAdmissionPausesItsWrites) {
   EXPECT_EQ(database.writes.size(), 4);
 }
 
+TEST_F(PipelineTest, RefusesAWriteAtItsBindInOrder) {
+  const std::string write = make_bind("", "w", {"1"}) + make_execute();
+  EXPECT_EQ(send(make_parse("w", "CALL add($1)") + kSync + write + kSync), "1 Z(I)");
+  database.refuses_writes = true;
+  EXPECT_EQ(send(write + write + kSync), "");
+  database.finish_write(0);
+  EXPECT_EQ(read_replies(), "2 C(CALL) Z(I) E(53000) Z(I)");
+  EXPECT_EQ(send(make_statement("SELECT 1") + kSync), "1 2 D(2) C(SELECT) Z(I)");
+  send(make_statement("CALL add(1) WITH (priority = 'high')") + kSync);
+  send(make_statement("BEGIN") + write + make_statement("COMMIT") + kSync);
+  EXPECT_EQ(database.writes.size(), 3);
+}
+
 TEST_F(PipelineTest, PostponesLargeReadsUntilTheClientReads) {
   constexpr size_t kReadCount = 10;
   database.row_count = limits::kMaxUnsentReplyBytes / 6;

@@ -137,6 +137,7 @@ Task<std::optional<Error>> Session::process_until_error() {
       if (transaction_.is_commit_requested() && type != MessageType::kSync && type != MessageType::kFlush) {
         co_await commit_block(/*ends_command=*/false);
       }
+      if (type == MessageType::kBind && try_refuse_write(*message)) continue;
       if (type != MessageType::kSync) co_await handle_message(*message);
       if (!needs_ready_for_query_) continue;
       if (must_await_block()) co_await commit_block(/*ends_command=*/true);
@@ -170,6 +171,10 @@ Task<> Session::report_error(Error error) {
   } catch (const SqlException& exception) {
     error = exception.get_error();
   }
+  send_error(error);
+}
+
+void Session::send_error(const Error& error) {
   append_error(context_.get_output(), error, Severity::kError);
   transaction_.record_error();
   is_skipping_to_sync_ = true;
@@ -257,6 +262,24 @@ Task<> Session::handle_parse(std::string_view body) {
   for (sql::Type& type : declared_types) type = sql::get_type_from_oid(reader.read_uint32());
   reader.check_at_end();
   return statements_.prepare(name, text, std::move(declared_types));
+}
+
+// In a retry storm most writes are refused, so that must cost far less than a write. A statement that may
+// have another priority, or may run on this node, is left to submit_write.
+bool Session::try_refuse_write(const Message& bind_message) {
+  const SettingValues& settings = context_.settings.get_values();
+  if (!context_.client.must_refuse_write(settings.priority) || transaction_.is_open() ||
+      settings.is_read_only() || context_.account.user.role == sql::Role::kReadOnly)
+    return false;
+  MessageReader reader(bind_message.get_body());
+  reader.read_string();
+  const PreparedStatement* statement = statements_.find_statement(reader.read_string());
+  if (statement == nullptr || statement->parsed.priority ||
+      (statement->parsed.kind != sql::StatementKind::kWrite &&
+       statement->parsed.kind != sql::StatementKind::kCall))
+    return false;
+  send_error(context_.resources.database.refuse_write(settings.priority));
+  return true;
 }
 
 Task<> Session::handle_bind(std::string_view body) {

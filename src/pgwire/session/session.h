@@ -58,11 +58,13 @@ class Session {
   // `ends_command` says that any unread input belongs to a later command.
   Task<> commit_block(bool ends_command);
   Task<> handle_parse(std::string_view body);
+  bool try_refuse_write(const Message& bind_message);
   Task<> handle_bind(std::string_view body);
   Task<> handle_describe(std::string_view body);
   Task<> handle_execute(std::string_view body);
   void handle_close(std::string_view body);
   Task<> report_error(Error error);
+  void send_error(const Error& error);
 
   SessionContext context_;
   Transaction transaction_{context_};

@@ -30,6 +30,12 @@ class StatementTable {
   // Likewise. The description covers every schema change that an execution of the statement would see.
   Task<> use_for_describe(std::string_view name, Callback<const StatementPointer&> use);
 
+  // Returns null if there is none.
+  const PreparedStatement* find_statement(std::string_view name) {
+    const Entry* entry = find(name);
+    return entry == nullptr ? nullptr : entry->statement.get();
+  }
+
   // Returns null for the unnamed statement.
   std::shared_ptr<SentColumns> find_sent_columns(std::string_view name) {
     return name.empty() ? nullptr : get_entry(name).sent_columns;
