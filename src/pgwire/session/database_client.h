@@ -42,6 +42,13 @@ class DatabaseClient {
     if (load_.write_count != 0) database_.cancel_writes(connection_id_);
   }
 
+  // A reply may depend on any snapshot of run_local and any write of execute_write, even through an error or
+  // a description. Returns their highest index since the last call, or 0.
+  Index take_observed_index() { return std::exchange(observed_index_, {}); }
+  void observe_index(Index index) { observed_index_ = std::max(observed_index_, index); }
+
+  Index get_key_index() const { return key_index_; }
+
   node::Interrupt make_interrupt(TimePoint deadline) const { return {deadline, is_cancelled_}; }
 
   // Returns a one-argument callback, for any thread, that runs `handler` on this one.
@@ -84,8 +91,13 @@ class DatabaseClient {
     request.load = load_;
     ++load_.write_count;
     last_write_priority_ = request.priority;
-    database_.submit_write(std::move(request), bind_to_thread([this, on_outcome](node::WriteOutcome outcome) {
+    const bool may_draw_keys = !std::ranges::all_of(
+        request.command.statements,
+        [](const sql::Statement& statement) { return statement.expectation.has_value(); });
+    database_.submit_write(std::move(request),
+                           bind_to_thread([this, on_outcome, may_draw_keys](node::WriteOutcome outcome) {
                              --load_.write_count;
+                             if (may_draw_keys) key_index_ = std::max(key_index_, outcome.commit_index);
                              on_outcome(std::move(outcome));
                            }));
   }
@@ -94,6 +106,7 @@ class DatabaseClient {
     std::optional<node::WriteOutcome> outcome;
     submit_write(std::move(request), [&outcome](node::WriteOutcome value) { outcome = std::move(value); });
     while (!outcome) co_await event_.wait();
+    observe_index(outcome->commit_index);
     co_return std::move(*outcome);
   }
 
@@ -146,6 +159,8 @@ class DatabaseClient {
   Event& event_;
   std::shared_ptr<Callback<>> on_result_;  // Callbacks hold it weakly, to detect the destruction.
   std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
+  Index observed_index_;
+  Index key_index_;  // See SnapshotRequest::key_index.
   node::ClientLoad load_;
   Priority last_write_priority_ = Priority::kNormal;
 };
@@ -216,6 +231,7 @@ Task<std::invoke_result_t<Function&, node::LocalTransaction&>> DatabaseClient::r
   }
   while (!response) co_await event_.wait();
   transaction = std::move(response->first);
+  if (transaction) observe_index(transaction->get_commit_index());
   if (auto* error = std::get_if<Error>(&response->second)) throw SqlException(std::move(*error));
   co_return std::get<0>(std::move(response->second));
 }
