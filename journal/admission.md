@@ -238,3 +238,15 @@ The time until the voter has installed that index is its lag. The origin subtrac
 
 `HoldsGoodputThroughLongStalls` is an ordinary test now, with its thresholds unchanged. Its stalls are behind the queue, so a second test stalls the master itself.
 The test with paused followers still fails: they stop for 43% of the time, and with resends after 100 ms the normal load exceeds what the link then carries.
+
+**The start of a storm** failed on a real cluster, although the model passed. `retry-storm --layout 1,1 --rate 12000 --bandwidth-mbit 20 --connections 1600` on a busy machine, one run a row. The link carries about 9,800 a second.
+
+| variant | acknowledged in the storm's seconds, thousands | cause |
+| --- | --- | --- |
+| as above | 6.4, 2.6, 0, 0, 0.1, 2.8, 6.5, then 9.8 | Completions came 200 ms apart, so four rounds took 450 ms, and 26,000 writes were outstanding by then. The probes were delayed as much as the batches, so the queue delay was 1 ms at a latency of 242. |
+| retries and a doubling backlog start the limit without that signal; probes carry their send time; the first limit comes from the lowest latency | 7.3, 6.8, 9.4, 7.9, 7.4, 9.0 | The limit grows until the link drops packets, and the retransmissions look like stalls. |
+| no growth while the queue delay is over 40 ms, and by 50% a round at most | 7.0, 7.7, 7.3, 8.3, 7.0, 9.0, 7.1, 9.2 | About 85% of the link. Not solved. |
+
+A node that only paused held a queue of 45 ms in the model, and left the refusing ones a sixth of its rate. So the probes also tell whether any voter refuses, and the others then allow only a short queue.
+
+**The cost of a refusal** in the session, by `session_benchmark`: 6,100 instructions at the Bind, against 11,900 for a write that is decoded and answered. The encoding and the hand-off to the connection's mailbox no longer come on top of that.

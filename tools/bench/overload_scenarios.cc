@@ -9,7 +9,15 @@ using enum Scenario::Requirement;
 
 constexpr double kOverloadFactor = 3;
 
+// These scenarios cost the generator several times as much as a burst.
+void reserve_client_cpus(RunOptions& options) {
+  constexpr int kClientCpuPercent = 25;
+  std::optional<int>& percent = options.deployment.local.client_cpu_percent;
+  percent = percent.value_or(kClientCpuPercent);
+}
+
 void configure_connections(RunOptions& options) {
+  reserve_client_cpus(options);
   options.deployment.local.use_tls = true;
   options.load.write_connection_count = options.load.write_connection_count.value_or(10'000);
   options.load.max_write_depth = 1;
@@ -33,6 +41,7 @@ void play_connections(Run& run) {
 // Clients give up when a command can no longer count as goodput. Without a bound on attempts, those that
 // ignore retry_after_ms would measure only how fast the generator can spin.
 void configure_retry_storm(RunOptions& options) {
+  reserve_client_cpus(options);
   LoadOptions& load = options.load;
   load.max_rate = kOverloadFactor * options.rate;
   load.write_connection_count = load.write_connection_count.value_or(5000);
@@ -93,6 +102,7 @@ void play_storm_failover(Run& run) {
 // Clients do not retry, so the attempts are the offered load, and a refused command's latency is that of its
 // refusal.
 void configure_load_sweep(RunOptions& options) {
+  reserve_client_cpus(options);
   options.load.max_rate = kOverloadFactor * options.rate;
   options.load.max_attempt_count = 1;
   // A few pipelines would be paused, and the excess would wait in the generator.

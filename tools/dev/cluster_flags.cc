@@ -64,6 +64,9 @@ void add_local_cluster_flags(CLI::App& app, LocalClusterOptions& options) {
                  "Site that should hold the master");
   app.add_option("--directory", options.directory,
                  "Keep data and logs here (default: a temporary directory, removed on exit)");
+  app.add_option("--client-cpu-percent", options.client_cpu_percent,
+                 "CPUs that the nodes leave to the emulator and the clients (default 12)")
+      ->check(CLI::Range(1, 100));
   add_milliseconds_flag(app, "--near-round-trip-ms", options.near_round_trip,
                         "Round trip between sites a and b (default 10)");
   add_milliseconds_flag(app, "--far-round-trip-ms", options.far_round_trip,

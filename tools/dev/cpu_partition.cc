@@ -17,20 +17,18 @@ cpu_set_t make_cpu_set(std::span<const int> numbers) {
 
 }  // namespace
 
-CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_sites) {
+CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_sites, int launcher_percent) {
   CpuPartition partition{cpus, std::vector(node_sites.size(), cpus)};
   const std::vector<int> numbers = list_cpu_numbers(cpus);
-  if (node_sites.back() == 0 || numbers.size() < kMinCpusPerNode * (node_sites.size() + 1)) return partition;
+  const size_t launcher_count = std::max<size_t>((numbers.size() * launcher_percent + 50) / 100, 1);
+  const size_t node_cpu_count = numbers.size() - std::min(launcher_count, numbers.size());
+  if (node_sites.back() == 0 || node_cpu_count < kMinCpusPerNode * node_sites.size()) return partition;
 
-  // A node and the launcher have four shares each. The nodes of the two near sites have one more, since any
-  // of them may be the master.
-  const auto count_shares = [](size_t site) -> size_t { return site < 2 ? 5 : 4; };
-  size_t share_count = 4;
-  for (const size_t site : node_sites) share_count += count_shares(site);
   std::span<const int> remaining = numbers;
   for (size_t index = 0; index < node_sites.size(); ++index) {
+    // The first nodes are in the near sites, so one of them is the master, which needs the most.
     const size_t count =
-        std::max(numbers.size() * count_shares(node_sites[index]) / share_count, kMinCpusPerNode);
+        node_cpu_count / node_sites.size() + (index < node_cpu_count % node_sites.size() ? 1 : 0);
     partition.nodes[index] = make_cpu_set(remaining.first(count));
     remaining = remaining.subspan(count);
   }

@@ -7,6 +7,8 @@
 
 namespace quorate::dev {
 
+constexpr int kDefaultLauncherCpuPercent = 12;
+
 // Real nodes share no CPU with each other or with their clients. On one machine, a node's threads would
 // otherwise queue behind those of all others, even with CPUs idle. See journal/cpu-assignment.md.
 struct CpuPartition {
@@ -14,8 +16,8 @@ struct CpuPartition {
   std::vector<cpu_set_t> nodes;
 };
 
-// `node_sites` has the site index of each node, ascending. With one site, or fewer than four of `cpus` a node
-// and four more, every part is all of them.
-CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_sites);
+// `node_sites` has the site index of each node, ascending. With one site, or if fewer than four of `cpus` a
+// node would remain, every part is all of them.
+CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_sites, int launcher_percent);
 
 }  // namespace quorate::dev

@@ -15,7 +15,7 @@ cpu_set_t make_even_cpus(int count) {
 
 TEST(CpuPartitionTest, GivesEachCpuToOnePart) {
   const cpu_set_t cpus = make_even_cpus(32);
-  const CpuPartition partition = partition_cpus(cpus, kNodeSites);
+  const CpuPartition partition = partition_cpus(cpus, kNodeSites, kDefaultLauncherCpuPercent);
   cpu_set_t covered = partition.launcher;
   std::vector<int> counts = {CPU_COUNT(&covered)};
   for (const cpu_set_t& node : partition.nodes) {
@@ -28,7 +28,7 @@ TEST(CpuPartitionTest, GivesEachCpuToOnePart) {
 
 TEST(CpuPartitionTest, SharesASmallMachine) {
   const cpu_set_t cpus = make_even_cpus(8);
-  const CpuPartition partition = partition_cpus(cpus, kNodeSites);
+  const CpuPartition partition = partition_cpus(cpus, kNodeSites, kDefaultLauncherCpuPercent);
   EXPECT_TRUE(CPU_EQUAL(&partition.launcher, &cpus));
   for (const cpu_set_t& node : partition.nodes) EXPECT_TRUE(CPU_EQUAL(&node, &cpus));
 }

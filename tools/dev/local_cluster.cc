@@ -55,7 +55,8 @@ std::vector<size_t> list_node_sites(const LocalClusterOptions& options) {
 CpuPartition apply_cpu_partition(const LocalClusterOptions& options) {
   const cpu_set_t cpus = get_process_cpus();
   if (!options.use_cpu_partition) return {cpus, std::vector(list_node_sites(options).size(), cpus)};
-  CpuPartition partition = partition_cpus(cpus, list_node_sites(options));
+  CpuPartition partition = partition_cpus(cpus, list_node_sites(options),
+                                          options.client_cpu_percent.value_or(kDefaultLauncherCpuPercent));
   sched_setaffinity(0, sizeof partition.launcher, &partition.launcher);
   return partition;
 }

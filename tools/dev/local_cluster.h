@@ -33,8 +33,9 @@ struct LocalClusterOptions {
   std::optional<std::string> preferred_master_site;
   bool use_tls = false;  // With a self-signed certificate for localhost and 127.0.0.1.
   bool use_emulation = true;
-  // On a large machine, gives each site its own CPUs, and the rest to the constructing thread.
+  // On a large machine, gives each node its own CPUs, and `client_cpu_percent` to the constructing thread.
   bool use_cpu_partition = true;
+  std::optional<int> client_cpu_percent;
   bool use_free_ports = true;  // Otherwise SQL ports start at 5441, peer ports at 7441, HTTP ports at 8441.
 
   // Initial link conditions. Traffic inside a site is not delayed or limited.

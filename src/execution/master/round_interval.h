@@ -8,10 +8,11 @@ namespace quorate::execution {
 
 // The time between the master's rounds, by the rate of the log. A round costs every node a flush and several
 // wake-ups, and a command waits for about two intervals. So rounds are short while there is CPU time to
-// spare, and grow towards the peak. See journal/short-rounds.md. Not thread-safe.
+// spare, and grow towards the peak. See journal/cpu-assignment.md. Not thread-safe.
 class RoundInterval {
  public:
   static constexpr Duration kMinInterval = std::chrono::microseconds(400);
+  // Less than consensus::kMaxPiggybackDelay, even for an overdue batch.
   static constexpr Duration kMaxInterval = std::chrono::microseconds(1200);
 
   // `index` is the end of the log at `now`. Returns the interval.

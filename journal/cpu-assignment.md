@@ -1,0 +1,58 @@
+# Reserved CPUs, short rounds, and the front end
+
+## Problem
+
+At 40,000 commands a second the p99 was 19 to 71 ms on a floor of 10. A prototype on e1da65a traced each stage, with three nodes on 12 vCPUs and data on tmpfs. Times are ms above the floor.
+
+| stage | median | slowest 1% | with all changes: median | slowest 1% |
+| --- | --- | --- | --- | --- |
+| front end, in and out | 0.20 | 1.37 | 0.12 | 0.35 |
+| wait for escalation | 0.22 | 0.43 | 0.09 | 0.20 |
+| master's queue and execution | 0.39 | 1.20 | 0.15 | 0.81 |
+| wait for the batch, compression | 0.81 | 0.78 | 0.21 | 0.26 |
+| follower's replay | 1.31 | 5.2, and 17 to 61 in other traces | 0.47 | 0.97 |
+| both links | 0.51 | 1.58 | 0.29 | 0.54 |
+
+The median is pacing. The tail is placement: of 1,588 replay tasks over 0.7 ms, 1,569 were preempted while 5 of 12 CPUs were idle. Two workers alternated on one CPU, and installation is in order.
+
+| prototype | p50 | p99 of each run |
+| --- | --- | --- |
+| unchanged | 12.7 to 14.3 | 15, 18, 74, 45, 19, 45 |
+| short rounds alone | 11.9 | 684, 22, 592 |
+| short rounds and a cheaper front end, no pinning | 11.8 | 20, 17, 17 |
+| pinning alone | 13.2 to 14.9 | 67, 19, 28 |
+| all | 11.5 | 13.3, 12.6, 12.8, 13.6, 12.7, 13.0 |
+
+These gained nothing there: workers that poll, applying on the committing thread, polling clients every 400 µs, running the front end on the network thread, and jitter on jobs.
+
+## Reserving without a setting
+
+Pinning assumes that the node owns its CPUs. Six nodes with one mask would all pin their first worker to the same CPU.
+
+| option | why not |
+| --- | --- |
+| a setting | The gain would be off by default. |
+| pin if the mask is a strict subset of the machine | A dedicated machine has the whole mask, and two local clusters have the same subsets. |
+| pin, and undo it when the workers wait in the run queue | The harm comes first, at the start of every burst. |
+| **pin once the node has had load while other processes left its CPUs alone** | Chosen. The idle time of `/proc/stat` and the process's CPU clock give the others' usage. |
+
+The prototype also confined the other threads to two CPUs for good, and ran background threads at `SCHED_IDLE`. The first limits reads and the peak, so the reservation shrinks with the other threads' usage.
+The second can starve a checkpoint or the holder of a lock, and needs a privilege to undo. Instead, the network and log threads ask for a time slice of 300 µs, which lets them preempt.
+
+## Short rounds
+
+The prototype's rounds of 400 µs cost 7 µs a command on the master and 3 on a follower at 40,000 a second, nearly all of it wake-ups. That is affordable only below the peak, so the interval grows from 400 µs at 50,000 entries
+a second to 1.2 ms at 130,000. The escalation interval is half of it.
+
+## The front end
+
+The prototype had a second path from Bind to the reply, which saved 1.2 µs of 10.4 a command for writes, and 1.8 for reads, on a node with a third of the clients. It bypassed the limits on memory, and lacked Describe, binary formats and NULL.
+It is not in the product. In a profile of the `pgwire` thread, the kernel has over half of the time, the reads' SQL 15%, and the whole general path of writes about 20%. `session_benchmark` gives that path's cost with warm caches:
+
+| messages | µs | instructions |
+| --- | --- | --- |
+| Bind, Execute and Sync of a write | 1.4 | 11,900 |
+| with Describe | 1.7 | 12,800 |
+| with Parse and Describe | 1.8 | 14,800 |
+| a read | 1.3 | 11,200 |
+| `SET quorate.min_commit_index`, then a read | 4.9 | 34,800; 32,300 once the tokenizer compared only operators with the right first byte |
