@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "base/types.h"
 
 namespace quorate::node {
@@ -8,8 +11,9 @@ namespace quorate::node {
 struct ClientLoad {
   static constexpr Duration kMaxInputDelay = std::chrono::seconds(1);
 
-  size_t write_count = 0;   // Its earlier writes that have no outcome yet.
-  bool is_overdue = false;  // Admission has delayed its next command by more than kMaxInputDelay.
+  size_t write_count = 0;          // Its earlier writes that have no outcome yet.
+  bool is_overdue = false;         // Admission has delayed its next command by more than kMaxInputDelay.
+  bool is_admitted_block = false;  // Its next write commits a block that admit_block has admitted.
 };
 
 // What would happen to a connection's next write.
@@ -18,5 +22,11 @@ enum class AdmissionVerdict : uint8_t {
   kPause,  // The connection should read no further command until one of its writes has an outcome.
   kRefuse,
 };
+
+// Counts a block that waits for its snapshot, until it is destroyed.
+struct BlockTicketDeleter {
+  void operator()(std::atomic<size_t>* count) const { --*count; }
+};
+using BlockTicket = std::unique_ptr<std::atomic<size_t>, BlockTicketDeleter>;
 
 }  // namespace quorate::node
