@@ -19,9 +19,10 @@ class ClientGateway final : public Database {
   BlockTicket admit_block(Priority priority) override {
     return writes_.get_admission().admit_block(priority);
   }
-  bool must_pause_writes(Priority priority, const ClientLoad& load) const override {
-    return writes_.get_admission().must_pause(priority, load);
+  AdmissionVerdict check_admission(Priority priority, const ClientLoad& load) const override {
+    return writes_.get_admission().check_write(priority, load);
   }
+  Error refuse_write(Priority priority) override { return writes_.get_admission().refuse_write(priority); }
   void cancel_writes(ConnectionId connection_id) override { writes_.cancel(connection_id); }
   void submit_lock_request(LockRequest request, Callback<LockOutcome> on_outcome) override {
     locks_.submit(std::move(request), std::move(on_outcome));
