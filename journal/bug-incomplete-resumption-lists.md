@@ -43,14 +43,17 @@ Reading the code with forks in mind showed three more defects:
 | A follower acknowledges its own commits as the master's batches. Before a resumption's first commit, that counted a vote from the other history. | The master ignores a node whose commit it lacks. |
 | A truncated tail was copied only if the new term was far above the tail's. The tail's may be the higher one. | The comparison is with the term before the tail. |
 
-Longer runs found four more, each about once in 10,000 seeds:
+Longer runs found five more, each about once in 10,000 seeds:
 
 | defect | fix |
 | --- | --- |
+| A delayed batch of the lost history, with a higher term, arrived between the skip and the election. The next term then followed it without a resumption, and the returning site **lost its commits**. | The election skips terms too, if any node of its pre-vote has trusted its disk and had no read index since. |
 | An empty node had recovery replies from both histories, but pings from only one, and took its snapshot. | The choice of a source uses the replies too. |
-| Followers share votes directly, so the false acknowledgement above also reached them. One committed in the middle of a batch. | A node shares only votes for batches of the current term. |
+| Followers share votes directly, so the false acknowledgement above also reached them. One committed in the middle of a batch. | A shared vote that covers only its sender's commits of earlier terms does not count. |
 | A delayed message from before a peer's disk was replaced counted as a conflict with that peer, and raised a false alarm. | It is ignored while a later incarnation answers pings. |
 | Replies of the abandoned history counted toward the quorum that trusts its disks, which could then not commit. | They count only toward a confirmed recovery. |
+
+One run failed because the checker was too strict: an old copy dropped an uncommitted tail that a resumption had later committed without it. The voters of that resumption keep it.
 
 ## Rejected
 

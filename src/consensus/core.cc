@@ -95,6 +95,9 @@ void Core::Components::receive_message(NodeId from, Message message) {
       context.merge_incarnation({context.self, notice->latest});
     } else {
       context.send_message(from, StaleIncarnation{latest});
+      // An empty node may need the reply to adopt this cluster's ID, and ignores the notice until it has.
+      if (message.cluster_id == ClusterId() && std::holds_alternative<RecoveryRequest>(message.body))
+        recovery.on_request(from, message.incarnation);
     }
     return;
   }
@@ -177,7 +180,13 @@ void Core::Components::dispatch_current_term(NodeId from, Message& message) {
             }
             get_follower().on_append(std::move(append));
           },
-          [&](SharedVotes& votes) { get_follower().on_votes(votes); },
+          [&](SharedVotes& votes) {
+            // Such a vote may be for a commit of another history, where the master's log has a batch of this term.
+            std::erase_if(votes.votes, [&](const Vote& vote) {
+              return vote.index <= message.committed.index && message.committed.term < message.term;
+            });
+            get_follower().on_votes(votes);
+          },
           [](auto&) {},
       },
       message.body);
@@ -269,7 +278,7 @@ void Core::Components::run_timers() {
     fetch_client.run_timers();
   }
   read_client.run_timers();
-  if (recovery.needs_read_index()) confirm_trusted_recovery();
+  if (context.needs_read_index) confirm_trusted_recovery();
   fetch_server.run_timers();
   catch_up.run_timers();
   request_snapshot();
@@ -507,7 +516,7 @@ bool Core::can_serve_reads() const {
   const Context& context = components_->context;
   const LocalLog& log = context.log;
   return get_role() != Role::kRecovering && !log.has_diverged() &&
-         !components_->recovery.needs_read_index() &&
+         !context.needs_read_index &&
          context.get_quorum().find_member(context.self) != nullptr &&
          std::min(log.get_commit_index(), log.get_voted_index()) >=
              components_->recovery.get_peer_commit_index();

@@ -1,6 +1,7 @@
 #include "consensus/election.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace quorate::consensus {
 namespace {
@@ -22,7 +23,7 @@ void Election::on_vote_request(NodeId from, Incarnation incarnation, const VoteR
   if (!context_.is_recovered) return;
   const bool is_granted = request.is_pre_vote ? decide_pre_vote(from, request) : decide_vote(from, request);
   if (is_granted) {
-    context_.send_message(from, VoteGrant{request.is_pre_vote, incarnation, context_.durable.incarnations});
+    context_.send_message(from, VoteGrant{request.is_pre_vote, incarnation, context_.durable.incarnations, context_.needs_read_index});
   }
 }
 
@@ -60,7 +61,9 @@ bool Election::decide_vote(NodeId from, const VoteRequest& request) {
 void Election::on_vote_grant(NodeId from, Incarnation incarnation, const VoteGrant& grant) {
   context_.merge_incarnations(grant.incarnations);
   if (phase_ != (grant.is_pre_vote ? Phase::kPreVote : Phase::kVote)) return;
-  if (grant.candidate == context_.incarnation) grants_[from] = incarnation;
+  if (grant.candidate != context_.incarnation) return;
+  grants_[from] = incarnation;
+  needs_resumption_ |= grant.is_pre_vote && grant.needs_resumption;
 }
 
 void Election::on_resignation(const Resignation& resignation) {
@@ -142,11 +145,12 @@ void Election::start_phase(Phase phase) {
   grants_ = {{context_.self, context_.incarnation}};
   was_handed_over_ = false;
   dropped_.reset();
+  const bool needs_resumption = std::exchange(needs_resumption_, false) || context_.needs_read_index;
   if (phase == Phase::kVote) {
-    // A skipped term may have come from a node of another history, whose next terms would then be the same.
+    // The current term, and this log's last, may have come from another history since the recovery skipped terms.
     const Term term = context_.durable.term;
-    const bool follows_skip = term > context_.log.get_end().term + kTrustTermGap / 2;
-    context_.enter_term(term + 1 + (follows_skip ? context_.draw_term_skip() : 0));
+    const bool must_skip = needs_resumption || term > context_.log.get_end().term + kTrustTermGap / 2;
+    context_.enter_term(term + 1 + (must_skip ? context_.draw_term_skip() : 0));
     context_.durable.voted_for = context_.self;
     ++masterless_term_count_;
     timer_jitter_ = context_.get_random_duration(kMaxRetryJitter);

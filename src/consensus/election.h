@@ -57,6 +57,7 @@ class Election {
   std::map<NodeId, Incarnation> grants_;  // A grant is void once its voter has restarted.
   TimePoint yield_end_;
   std::set<NodeId> yielded_to_;  // Once to each between resets, so that yielding cannot starve this node.
+  bool needs_resumption_ = false;  // According to a grant of the current pre-vote.
   bool was_handed_over_ = false;
   std::optional<Refusal> dropped_;
 };

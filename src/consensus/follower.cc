@@ -108,8 +108,6 @@ void Follower::share_vote(Index index) {
   if (shared_vote_ == std::pair(incarnations_.version, index) ||
       !context_.get_quorum().has_voter(context_.self))
     return;
-  // An earlier batch may be a commit of another history, where the master's log has a batch of this term.
-  if (!contains_position(context_.log.get_shape(), {index, term_})) return;
   // A node that knows of a later incarnation votes through the master alone, until the master lists it.
   if (!find_unlisted_incarnations().empty()) return;
   shared_vote_ = {incarnations_.version, index};

@@ -55,7 +55,7 @@ struct RestartState {
   bool is_recovered = false;
   std::optional<LogPosition> recovery_target;  // Set if the peers' replies had sufficed.
   Index commit_index;                          // The node serves no state older than this.
-  bool needs_read_index = false;               // See Recovery::needs_read_index.
+  bool needs_read_index = false;               // See Context.
   bool is_trusted_by_operator = false;         // See Context.
 };
 

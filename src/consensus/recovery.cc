@@ -26,7 +26,7 @@ Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialStat
   first_incarnation_ = previous->first_incarnation;
   target_ = previous->recovery_target;
   peer_commit_index_ = previous->commit_index;
-  needs_read_index_ = previous->needs_read_index;
+  context.needs_read_index = previous->needs_read_index;
   if (previous->is_trusted_by_operator) trust_disk();
 }
 
@@ -36,13 +36,13 @@ RestartState Recovery::get_restart_state() const {
           .is_recovered = context_.is_recovered,
           .recovery_target = is_target_trusted_ || must_skip_terms_ ? std::nullopt : target_,
           .commit_index = std::max(peer_commit_index_, context_.log.get_commit_index()),
-          .needs_read_index = needs_read_index_,
+          .needs_read_index = context_.needs_read_index,
           .is_trusted_by_operator = context_.is_trusted_by_operator()};
 }
 
 void Recovery::on_read_index(Index index) {
   peer_commit_index_ = std::max(peer_commit_index_, index);
-  needs_read_index_ = false;
+  context_.needs_read_index = false;
 }
 
 void Recovery::on_ping(NodeId from, const PeerStatus& status) {
@@ -264,7 +264,7 @@ void Recovery::complete() {
   const History history = find_latest_history(context_.log.get_history(), replies_);
   peer_commit_index_ = std::max(peer_commit_index_, history.committed.index);
   for (const auto& [id, receipt] : receipts_) trusted_peers_[id] = receipt.incarnation;
-  needs_read_index_ = is_target_trusted_;
+  context_.needs_read_index = is_target_trusted_;
   has_skipped_terms_ = std::exchange(must_skip_terms_, false);
   if (has_skipped_terms_) context_.enter_term(context_.durable.term + context_.draw_term_skip());
   replies_.clear();

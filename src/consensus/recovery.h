@@ -44,10 +44,6 @@ class Recovery {
   std::optional<std::string> get_wait_reason() const;
   // The greatest commit index that the peers reported.
   Index get_peer_commit_index() const { return peer_commit_index_; }
-  // Whether recovery has ended by trusting the disks, and no read index has arrived since. This node's own
-  // disk then makes its votes safe, but a reply may have come from an old copy, so its log may lack earlier
-  // commits.
-  bool needs_read_index() const { return needs_read_index_; }
   // `index` was requested after this node's start.
   void on_read_index(Index index);
   RestartState get_restart_state() const;
@@ -85,7 +81,6 @@ class Recovery {
   bool is_target_trusted_ = false;     // They suffice only if the disks are trusted.
   bool must_skip_terms_ = false;       // See kTrustTermGap.
   bool has_skipped_terms_ = false;
-  bool needs_read_index_ = false;
   Index peer_commit_index_;
   Incarnation first_incarnation_;  // See RestartState.
   // The peers whose last reply, however old, showed that they ran on or recovered since this node's start.

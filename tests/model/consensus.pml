@@ -395,7 +395,7 @@ inline start_serving_reads() {
   committed_at_restart = 0
 }
 
-/* Recovery::needs_read_index. Good disks must supply every earlier commit without it. */
+/* Context::needs_read_index. Good disks must supply every earlier commit without it. */
 inline trust_disks() {
 #ifdef BUG_SERVE_ON_TRUST
   start_serving_reads();

@@ -111,6 +111,33 @@ TEST_F(ForkTest, UncommittedResumptionDoesNotWinAnElection) {
   }
 }
 
+// The delayed first batch of the lost history arrives after the skip of terms, and may have a higher term.
+TEST_F(ForkTest, DelayedBatchDoesNotUndoASkipOfTerms) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    prepare_cluster(seed);
+    std::optional<std::pair<NodeId, consensus::Message>> first_append;
+    get_network().should_drop = [&](NodeId from, NodeId, const consensus::Message& message) {
+      if (!first_append && has_body<consensus::Append>(message)) first_append = {from, message};
+      return false;
+    };
+    resume_nodes("b1 b2 c1 c2");
+    cluster_->kill_processes(kSixVoters);
+    restore_disks(copies_, /*is_detectable=*/false);
+    get_network().should_drop = [](NodeId, NodeId, const consensus::Message& message) {
+      return has_body<consensus::VoteRequest>(message);
+    };
+    cluster_->start_processes("a1 a2 b1 b2");
+    cluster_->run_for(consensus::kDiskTrustDelay + 1s);
+    for (Node* node : cluster_->get_nodes("a1 a2 b1 b2"))
+      node->run_input([&](consensus::Core& core) { core.step(first_append->first, first_append->second); });
+    get_network().should_drop = nullptr;
+    commit_writes(20);
+    trim_logs("a1 a2 b1 b2");
+    cluster_->start_processes("c1 c2");
+    expect_alarms_in_site("c");
+  }
+}
+
 TEST_F(ForkTest, NodeWithAnAlarmAdmitsNoSnapshot) {
   prepare_cluster(1);
   resume_nodes("a1 a2 b1 b2");

@@ -5,9 +5,9 @@
 
 namespace quorate::simulation {
 
-void HistoryChecker::on_commit(const std::string& node_name, LogPosition previous, const Batch& batch) {
+void HistoryChecker::on_commit(const std::string& node_name, LogPosition previous, const Batch& batch, Term node_term) {
   const auto [entry, is_new] =
-      commits_.try_emplace({batch.last_index, batch.term}, Commit{previous, batch.payload});
+      commits_.try_emplace({batch.last_index, batch.term}, Commit{previous, batch.payload, node_term});
   if (is_new) {
     latest_commit_ = consensus::get_end(batch);
     if (std::exchange(commits_[{previous.index, previous.term}].has_successor, true)) ++fork_count_;
@@ -28,7 +28,8 @@ void HistoryChecker::on_snapshot(const std::string& node_name, LogPosition commi
 void HistoryChecker::on_discard(const std::string& node_name, std::span<const Batch> batches,
                                 LogPosition snapshot) const {
   for (const Batch& batch : batches) {
-    if (!commits_.contains({batch.last_index, batch.term})) continue;
+    const auto commit = commits_.find({batch.last_index, batch.term});
+    if (commit == commits_.end() || commit->second.committing_term > batches.back().term) continue;
     if (snapshot != LogPosition() && !have_diverged(consensus::get_end(batch), snapshot)) continue;
     throw PromiseViolation(fmt::format("{}: discarded the committed batch at index {} of term {}", node_name,
                                        batch.last_index, batch.term));

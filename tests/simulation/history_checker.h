@@ -13,10 +13,10 @@ namespace quorate::simulation {
 class HistoryChecker {
  public:
   // A position identifies one batch with one predecessor, in all histories.
-  void on_commit(const std::string& node_name, LogPosition previous, const Batch& batch);
+  void on_commit(const std::string& node_name, LogPosition previous, const Batch& batch, Term node_term);
   // A snapshot at `snapshot` replaces only commits of its own history.
   void on_snapshot(const std::string& node_name, LogPosition committed, LogPosition snapshot) const;
-  // The node discards `batches` and keeps no copy. Those that have committed on any node must be covered by
+  // The node discards `batches` and keeps no copy. Those that its votes can have committed must be covered by
   // `snapshot`, which is position 0 for a truncation.
   void on_discard(const std::string& node_name, std::span<const Batch> batches, LogPosition snapshot) const;
 
@@ -30,6 +30,7 @@ class HistoryChecker {
   struct Commit {
     LogPosition previous;
     SharedBytes payload;
+    Term committing_term;
     bool has_successor = false;
   };
 

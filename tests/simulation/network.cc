@@ -5,6 +5,8 @@
 namespace quorate::simulation {
 namespace {
 
+constexpr Duration kProgressInterval = 100ms;
+
 Duration get_round_trip(const std::string& from_site, const std::string& to_site, Duration site_a_delay) {
   if (from_site == to_site) return 200us;
   return (std::max(from_site, to_site) == "b" ? 10ms : 40ms) +
@@ -13,8 +15,8 @@ Duration get_round_trip(const std::string& from_site, const std::string& to_site
 
 }  // namespace
 
-void Network::add_node(NodeId id, std::string site, Receiver receiver) {
-  endpoints_[id] = {std::move(site), std::move(receiver)};
+void Network::add_node(NodeId id, std::string site, Receiver receiver, ProgressHandler on_progress) {
+  endpoints_[id] = {std::move(site), std::move(receiver), std::move(on_progress)};
 }
 
 void Network::send_message(NodeId from, NodeId to, const consensus::Message& message) {
@@ -49,7 +51,10 @@ void Network::transmit_packet(NodeId from, NodeId to, Link& link, Packet packet)
     bytes_between_sites_ += byte_count;
     // Control messages are small, and their own connection keeps them from queueing behind the data.
     if (packet.is_replication) {
+      const TimePoint start = std::max(link.idle_time, time);
       time = reserve_bandwidth(site_links_[{from_site, destination.site}], link, byte_count);
+      for (TimePoint step = start + kProgressInterval; step < time && !packet.message.attachments.empty(); step += kProgressInterval)
+        scheduler_.schedule_at(step, [this, from, to] { endpoints_.at(from).on_progress(to); });
     }
   }
   time += round_trip / 2 + scheduler_.draw_duration(0us, 100us);

@@ -26,11 +26,13 @@ struct NetworkOptions {
 class Network {
  public:
   using Receiver = std::function<void(NodeId from, EncodedMessage message)>;
+  // Called on a sender, like transport::Handlers::on_transfer_progress.
+  using ProgressHandler = std::function<void(NodeId to)>;
   using MessageFilter = std::function<bool(NodeId from, NodeId to, const consensus::Message&)>;
 
   explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  void add_node(NodeId id, std::string site, Receiver receiver);
+  void add_node(NodeId id, std::string site, Receiver receiver, ProgressHandler on_progress);
   void send_message(NodeId from, NodeId to, const consensus::Message& message);
 
   // A cut link loses what is sent on it, or, if `holds_messages`, delivers it once healed.
@@ -49,6 +51,7 @@ class Network {
   struct Endpoint {
     std::string site;
     Receiver receiver;
+    ProgressHandler on_progress;
   };
   struct Packet {
     EncodedMessage message;

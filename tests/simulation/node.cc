@@ -60,7 +60,7 @@ Node::Node(Environment& environment, NodeConfig config)
     run_input([from, message = std::move(message)](Core& core) {
       core.step(from, consensus::decode_message(message.bytes, message.attachments));
     });
-  });
+  }, [this](NodeId to) { run_input([to](Core& core) { core.on_transfer_progress(to); }); });
 }
 
 Node::~Node() = default;
@@ -338,7 +338,7 @@ void Node::run_action(const consensus::Commit& action) {
     const Batch& batch = *process_->find_batch_after(process_->committed.index);
     QUORATE_CHECK(batch.last_index <= action.index);
     if (is_checked) environment_.checker.on_commit(*this, batch);
-    environment_.history_checker.on_commit(get_name(), process_->committed, batch);
+    environment_.history_checker.on_commit(get_name(), process_->committed, batch, get_core().get_term());
     process_->committed = get_end(batch);
   }
 }

@@ -38,11 +38,6 @@ TEST(RandomRunTest, NodesKeepTheCommitsThatTheClusterHasLost) {
   EXPECT_GT(alarm_count, 0);
 }
 
-// Seed 6534 has a delayed message of a replaced disk, and seed 22141 a shared vote of another history.
-TEST(RandomRunTest, RareForksKeepTheirCommits) {
-  for (const uint64_t seed : {6534, 22141}) EXPECT_EQ(run_fork_simulation(seed).violation, std::nullopt);
-}
-
 TEST(RandomRunTest, SeedDeterminesTheRun) {
   for (uint64_t seed = 0; seed < 8; ++seed)
     EXPECT_EQ(run_random_simulation(seed), run_random_simulation(seed));

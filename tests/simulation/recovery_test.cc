@@ -228,6 +228,8 @@ TEST_F(RecoveryTest, StaleReplyOfARolledBackDiskHidesNoCommit) {
 TEST_F(RecoveryTest, WipedSiteRecoversAlthoughItsClusterFileListsAFutureVoter) {
   for (const bool restarts_other_site : {false, true}) {
     form_cluster("a1 a2 b1 b2");
+    restart_processes("a1 a2");  // The incarnations of the empty disks are then stale.
+    expect_convergence();
     const Node& future_voter = cluster_->add_machine("c1");
     for (Node* node : cluster_->get_nodes("a1 a2")) {
       node->listed_nodes = cluster_->environment.options.nodes;
