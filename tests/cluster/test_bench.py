@@ -90,9 +90,10 @@ def test_large_checks_the_preloaded_receipts(tmp_path: Path) -> None:
     assert answers["violations"] == [] and answers["committed_count"] > 50_000
 
 
-def test_computed_preload_survives_a_failover_and_a_restart(tmp_path: Path) -> None:
+@pytest.mark.parametrize("scenario", ["demo", "outage"])
+def test_computed_preload_survives_a_failover_and_a_restart(scenario: str, tmp_path: Path) -> None:
     report_file = tmp_path / "report.json"
-    process = start_bench(report_file, "demo", "--no-emulation", "--layout", "1,1,1",
+    process = start_bench(report_file, scenario, "--no-emulation", "--layout", "1,1,1",
                           "--memory-limit", "256MiB", "--preload", "computed",
                           "--preload-request-ids", "3000000")
     answers = read_report(process, report_file)["answers"]

@@ -39,7 +39,6 @@ size_t get_machine_memory_bytes() {
 void configure_computed_preload(RunOptions& options) {
   // A command changes about 0.2 preloaded pages for the first time.
   constexpr double kSlotBytesPerCommand = 1000;
-  constexpr double kFurtherSeconds = 15;
   dev::LocalClusterOptions& local = options.deployment.local;
   size_t node_count = 0;
   for (const dev::SiteLayout& site : local.sites) node_count += site.voter_count + site.non_voter_count;
@@ -50,7 +49,7 @@ void configure_computed_preload(RunOptions& options) {
   options.preloaded_request_id_count = options.preloaded_request_id_count.value_or(1'000'000'000);
   // Few commands for each user change more pages each.
   const double command_count =
-      std::max(options.rate, 4000.0) * (options.seconds.value_or(120) + kFurtherSeconds);
+      std::max(options.rate, 4000.0) * (options.seconds.value_or(120) + options.further_seconds);
   options.slot_bytes = options.slot_bytes.value_or(static_cast<size_t>(command_count * kSlotBytesPerCommand));
 }
 

@@ -1,3 +1,5 @@
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "tools/bench/scenario.h"
@@ -9,6 +11,7 @@ namespace {
 using enum Scenario::Requirement;
 
 constexpr double kSteadySeconds = 5;
+constexpr double kOutageSeconds = 20;
 constexpr auto kSlowFlushDelay = std::chrono::milliseconds(250);
 constexpr auto kCatchUpTimeout = std::chrono::minutes(10);
 
@@ -166,6 +169,60 @@ void play_crash_all(Run& run) {
   run.finish();
 }
 
+void configure_outage(RunOptions& options) {
+  options.seconds = options.seconds.value_or(kOutageSeconds);
+  options.further_seconds = *options.seconds + 30;
+  options.preload_method = options.preload_method.value_or(PreloadMethod::kComputed);
+  options.load.deadline = 60 * kSecond;
+}
+
+// Polls the counters until `is_done` accepts their growth in one interval, or the clients' deadline has
+// passed.
+void wait_for_replies(Run& run, double interval_seconds, absl::FunctionRef<bool(const Counters&)> is_done) {
+  const TimePoint deadline = Clock::now() + std::chrono::microseconds(run.get_options().load.deadline);
+  for (Counters previous = run.get_load().get_progress().counters; Clock::now() < deadline;) {
+    sleep_for_seconds(interval_seconds);
+    Counters growth = run.get_load().get_progress().counters;
+    growth.accumulate(std::exchange(previous, growth), -1);
+    if (is_done(growth)) return;
+  }
+}
+
+void play_outage(Run& run) {
+  const double seconds = run.get_seconds(kOutageSeconds);
+  run.hold_phase("before", run.get_rate(), seconds);
+  const std::string master_site = run.wait_for_master().site;
+  // With fewer than three sites, the others would have no majority.
+  const bool loses_site = run.get_options().deployment.local.sites.size() >= 3;
+  run.begin_phase("down", run.get_rate());
+  run.get_cluster().kill_nodes("all");
+  sleep_for_seconds(seconds / 2);
+
+  const Phase& restart = run.begin_phase("restart", run.get_rate());
+  for (const NodeConfig& node : run.get_topology().config.nodes) {
+    if (!loses_site || node.site != master_site) run.get_cluster().start_nodes(node.name);
+  }
+  wait_for_replies(run, 0.02, [](const Counters& growth) { return growth.acknowledged_count > 0; });
+  const Phase& backlog = run.begin_phase("backlog", run.get_rate());
+  wait_for_replies(run, 0.5, [](const Counters& growth) {
+    return 2 * growth.late_count < growth.acknowledged_count;
+  });
+  run.hold_phase("after", run.get_rate(), seconds / 4);
+  run.hold_transition("site returns", std::min(run.get_rate(), 2000.0), 0);
+  if (loses_site) run.get_cluster().start_nodes(master_site);
+  wait_for_catch_up(run, "all");
+  run.finish();
+
+  size_t abandoned_count = 0;
+  for (const Phase& phase : run.get_report().phases) abandoned_count += phase.statistics.abandoned_count;
+  run.expect_at_most("outage: from the start to the first commit", restart.get_window().get_seconds(), 5,
+                     "s");
+  run.expect_at_least("outage: commits during the backlog",
+                      backlog.to_rate(static_cast<double>(backlog.counters.acknowledged_count)),
+                      1.8 * run.get_rate(), "/s");
+  run.expect_at_most("outage: abandoned commands", static_cast<double>(abandoned_count), 0, "");
+}
+
 void play_catch_up(Run& run) {
   struct Return {
     const Phase* phase;
@@ -206,6 +263,8 @@ std::vector<Scenario> get_fault_scenarios() {
       {"node-loss", "A near follower is killed, paused, then on a slow disk", kLocalQuorate, play_node_loss},
       {"rolling-restart", "SIGTERM and restart of each node in turn", kLocalQuorate, play_rolling_restart},
       {"crash-all", "SIGKILL and restart of all nodes", kLocalQuorate, play_crash_all},
+      {"outage", "On 2 TB, all nodes are down for 10 s, and the master's site stays down", kLocalQuorate,
+       play_outage, configure_outage},
       {"catch-up", "A site returns after 2 minutes, then a wiped node", kLocalQuorate, play_catch_up},
   };
 }

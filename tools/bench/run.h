@@ -23,6 +23,7 @@ struct RunOptions {
   LoadOptions load;
   double rate = 40'000;
   std::optional<double> seconds;  // Of a scenario's main phases.
+  double further_seconds = 15;    // Of load beside `seconds`. It sizes the default of `slot_bytes`.
   std::optional<int64_t> job_count;
   size_t trial_count = 20;
   std::optional<PreloadMethod> preload_method;  // SQL by default.
