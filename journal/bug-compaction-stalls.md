@@ -9,7 +9,7 @@
 
 Such a thread can in principle be preempted while it holds RocksDB's mutex. No run has shown a stall from that.
 
-**Tests.** `test_hung_compaction_delays_neither_writes_nor_a_stop` in tests/cluster/test_record_store_stalls.py and
+**Tests.** `test_hung_merge_delays_neither_writes_nor_a_stop` in tests/cluster/test_record_store_stalls.py and
 `test_writes_go_on_while_a_compaction_is_suspended` in tests/cluster/test_commit_gaps.py replace an expected failure that passed. The first requires the stop to end while the compaction hangs.
 The second suspends a compaction, and requires 300 MB of further recorded results meanwhile.
 `test_writes_go_on_while_compactions_lack_cpu_time` starves the compaction threads beside busy loops, and requires writes until 50 tables have piled up. It meets a preemption inside the mutex only by chance.

@@ -15,6 +15,7 @@ from support.cluster import BINARY
 from support.deployment import Deployment, run_quorate
 from support.load import Load, wait_for_jobs
 from support.sample_database import check_sample_database, write_sample_database
+from support.sql import ENDLESS_QUERY
 from support.waiting import wait_until
 
 NODE_NAMES = ("a1", "b1", "c1")
@@ -292,13 +293,17 @@ def test_help_has_an_example(command):
     assert f"Example:\n  quorate {command} " in run_quorate(command, "--help")
 
 
-def test_backup_holds_a_large_recorded_result(deploy, tmp_path):
-    """The record store keeps it in a blob file."""
+def test_backup_holds_a_large_recorded_result_and_a_large_job(deploy, tmp_path):
+    """The record store keeps the job in a blob file."""
     source, backup = deploy(), tmp_path / "backup"
     source.start_nodes()
     source.nodes[0].query("CREATE TABLE blobs (contents BLOB)")
     statement = "INSERT INTO blobs VALUES (randomblob(100000)) RETURNING contents WITH (request_id = 'large')"
     rows = source.nodes[0].query(statement)
+    source.nodes[0].query(f"CREATE PROCEDURE scan(image BYTEA) AS $$ {ENDLESS_QUERY} $$")
+    source.nodes[0].query("SELECT enqueue('scan', randomblob(100000))")
     source.run_command("backup", "--output", backup)
-    assert list(backup.rglob("*.blob"))
-    assert deploy().start_from_backup(backup).query(statement) == rows
+    assert list(backup.rglob("*.blob")) and list(backup.rglob("*.ids"))
+    restored_node = deploy().start_from_backup(backup)
+    assert restored_node.query(statement) == rows
+    assert restored_node.query("SELECT count(*) FROM quorate_jobs") == [(1,)]

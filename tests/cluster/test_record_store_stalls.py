@@ -1,13 +1,11 @@
 """Commands do not wait for the record store's background work."""
 
-import contextlib
-import stat
 import time
 import uuid
 from pathlib import Path
 
 from support.disk_faults import DiskFaults
-from support.processes import suspend_thread
+from support.processes import find_thread_ids, suspend_thread
 from support.sql import ENDLESS_QUERY, make_series
 from support.waiting import TIMEOUT_SCALE, wait_until
 
@@ -27,15 +25,14 @@ def test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue(start_cluster):
         assert client.execute("SELECT count(*) FROM quorate_jobs").fetchall() == [(job_count,)]
 
 
-def is_reading_blob_file(process_id):
-    for link in Path(f"/proc/{process_id}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if not link.lstat().st_mode & stat.S_IWUSR and link.readlink().suffix == ".blob":
-                return True
-    return False
+def count_merge_sleeps(process_id):
+    """A thread in a hung read of DiskFaults sleeps 500 times a second."""
+    return sum(int(Path(f"/proc/{process_id}/task/{thread_id}/status").read_text()
+                   .split("\nvoluntary_ctxt_switches:")[1].split()[0])
+               for thread_id in find_thread_ids(process_id, "request_merge"))
 
 
-def test_hung_compaction_delays_neither_writes_nor_a_stop(deploy, tmp_path):
+def test_hung_merge_delays_neither_writes_nor_a_stop(deploy, tmp_path):
     deployment = deploy("a1")
     deployment.set_keys(memory_limit="256MiB", request_id_retention="1h")
     [node] = deployment.nodes
@@ -49,11 +46,12 @@ def test_hung_compaction_delays_neither_writes_nor_a_stop(deploy, tmp_path):
         node.query("UPDATE counters SET value = value + 1 RETURNING randomblob(500000)"
                    f" WITH (request_id = '{request_id}')")
 
-    with faults.hang_calls("read", "*.blob"):
-        record_large_result()  # Advances the request horizon, which starts a compaction.
-        wait_until(lambda: is_reading_blob_file(deployment.get_process_id(node)), "a compaction has started")
+    with faults.hang_calls("read", "*.ids"):
         for _ in range(60):  # Twice the record store's memory.
             record_large_result()
-        assert node.query("SELECT value FROM counters") == [(61,)]
+        wait_until(lambda: count_merge_sleeps(deployment.get_process_id(node)) > 2000, "a merge hangs")
+        for _ in range(60):
+            record_large_result()
+        assert node.query("SELECT value FROM counters") == [(120,)]
         deployment.stop_node(node, timeout_s=60 * TIMEOUT_SCALE)
     assert "must replay" not in node.read_log()
