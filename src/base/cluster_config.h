@@ -45,11 +45,14 @@ struct ClusterConfig {
   bool allow_plaintext_clients = false;
   bool allow_anonymous_monitoring = false;
   bool allow_single_site = false;
+  bool trust_disks_after_outage = true;
+  std::optional<std::chrono::sys_seconds> formation_deadline;
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
   size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
   std::optional<std::chrono::seconds> request_id_retention;
   std::chrono::seconds isolated_read_timeout{30};
+  std::chrono::seconds layout_copy_delay{600};
   std::vector<NodeConfig> nodes;
   std::filesystem::path marker_directory;  // See node::MemberMarker. By default that of the cluster file.
 

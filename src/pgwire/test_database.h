@@ -27,8 +27,13 @@ class TestDatabase final : public node::Database {
   void submit_write(node::WriteRequest request, Callback<node::WriteOutcome> on_outcome) override {
     writes.push_back({std::move(request), std::move(on_outcome)});
   }
-  bool must_pause_writes(Priority /*priority*/, const node::ClientLoad& load) const override {
-    return load.write_count >= max_connection_write_count;
+  node::AdmissionVerdict check_admission(Priority /*priority*/, const node::ClientLoad& load) const override {
+    if (refuses_writes) return node::AdmissionVerdict::kRefuse;
+    return load.write_count >= max_connection_write_count ? node::AdmissionVerdict::kPause
+                                                          : node::AdmissionVerdict::kAdmit;
+  }
+  Error refuse_write(Priority /*priority*/) override {
+    return {sqlstate::kBusy, "the cluster is overloaded", "retry_after_ms=100"};
   }
   void cancel_writes(node::ConnectionId /*connection_id*/) override { ++cancel_count; }
   void begin_local(node::SnapshotRequest request, Callback<node::LocalTransactionOrError> on_ready) override {
@@ -39,6 +44,13 @@ class TestDatabase final : public node::Database {
     } else if (!holds_snapshots) {
       open_snapshot(snapshots.size() - 1, commit_index);
     }
+  }
+  // Grants every lock.
+  void submit_lock_request(node::LockRequest request, Callback<node::LockOutcome> on_outcome) override {
+    node::LockOutcome outcome{.lease = request.lease ? request.lease : std::make_shared<node::LockLease>()};
+    if (const auto* acquire = std::get_if<node::AcquireLocks>(&request.operation))
+      outcome.result.states.assign(acquire->locks.size(), node::LockState::kGranted);
+    if (on_outcome) on_outcome(std::move(outcome));
   }
   void run_on_reader(Callback<> task) override { task(); }
   void change_cluster(node::ClusterChange /*change*/, node::Interrupt /*interrupt*/,
@@ -80,6 +92,7 @@ class TestDatabase final : public node::Database {
   Index commit_index{1};
   uint64_t schema_version = 1;
   size_t max_connection_write_count = SIZE_MAX;
+  bool refuses_writes = false;  // Only in check_admission.
   bool holds_snapshots = false;
   bool has_quorum = true;
 
@@ -106,6 +119,9 @@ class TestDatabase final : public node::Database {
       std::this_thread::sleep_for(database_.local_execution_time);
       return read(user_name, statement);
     }
+    void check_request_id(const std::string& user_name, const std::string& request_id) override {
+      read(user_name, {.text = "SET LOCAL quorate.request_id = " + sql::quote_literal(request_id)});
+    }
     std::optional<sql::User> find_user(const std::string& /*name*/) override { return database_.user; }
 
    private:
@@ -124,7 +140,8 @@ class TestDatabase final : public node::Database {
   sql::StatementResult run_statement(const std::string& text, Index index) const {
     if (has_word(text, "duplicate"))
       throw SqlException(Error{.sqlstate = sqlstate::kUniqueViolation, .position = 1});
-    sql::StatementResult result{sql::parse_statement(text).verb, get_columns(text)};
+    sql::StatementResult result{text.starts_with("SELECT") ? "SELECT" : sql::parse_statement(text).verb,
+                                get_columns(text)};
     result.values.resize(row_count * result.columns.size(), static_cast<int64_t>(index.value));
     return result;
   }

@@ -4,6 +4,7 @@
 #include "execution/conflict_table.h"
 #include "execution/entry.h"
 #include "execution/recorded_inputs.h"
+#include "storage/pages/page_allocator.h"
 
 namespace quorate::execution {
 
@@ -18,6 +19,8 @@ struct LongTask {
   Duration execution_time{};
   TimePoint announced_at;
   int lost_announcement_count = 0;
+  // Announcements list them, so that followers prepare the pages that the entry will have.
+  std::optional<storage::HeldPages> pages;
 };
 
 // A command or a job on the master.
@@ -30,6 +33,8 @@ struct Task {
   SharedBytes work;                             // An encoded Work.
   int64_t enqueued_at_us = 0;                   // Of a job.
   std::shared_ptr<const void> prefetch_ticket;  // Its pages count as loaded ahead until it is destroyed.
+  // While it exists, the task's connection keeps its locks. It must last until the task has its log entry.
+  std::shared_ptr<void> lock_token;
 
   // The rest belongs to the TaskScheduler.
   uint64_t reservation_ticket = 0;  // Orders tasks that need a reservation; 0 until this one does.

@@ -6,6 +6,7 @@
 #include "node/format_versions.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_data_file.h"
+#include "transport/transport.h"
 
 namespace quorate::node {
 namespace {
@@ -131,6 +132,14 @@ std::optional<TailReport> SnapshotSource::answer_peer(NodeId, uint64_t, const pr
                     .is_damaged = directory_.may_lack_pages()});
 }
 
+std::optional<consensus::OperatorReply> SnapshotSource::answer_peer(
+    NodeId peer, uint64_t, const protocol::RunOperatorAction& request) {
+  if (transport::has_only_backup_key(peer)) return std::nullopt;
+  consensus::OperatorReply reply;
+  visit_core_([&](consensus::Core& core) { reply = core.run_operator_action(request.action); });
+  return reply;
+}
+
 protocol::SourceState SnapshotSource::describe_state() const {
   protocol::SourceState state;
   visit_core_([&](const consensus::Core& core) {
@@ -148,6 +157,7 @@ protocol::SourceState SnapshotSource::describe_state() const {
   state.time_us = get_wall_time_us();
   state.database_bytes = replica_.get_pages().get_file_bytes();
   state.semantics = get_current_semantics();
+  state.layout_id = replica_.get_layout_id();
   return state;
 }
 

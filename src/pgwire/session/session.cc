@@ -40,6 +40,25 @@ void Session::make_progress() {
   } while (context_.pipeline.render_finished_replies());
 }
 
+sql::SessionActivity Session::describe_activity() const {
+  using sql::SessionState;
+  const std::optional<TimePoint> idle_start =
+      context_.pipeline.is_empty() && !runner_.is_receiving_copy_data() ? messages_.get_idle_start()
+                                                                        : std::nullopt;
+  const bool has_failed = transaction_.get_status() == TransactionStatus::kFailed;
+  sql::SessionActivity activity{.connection_id = context_.connection_id,
+                                .process_id = context_.cancel_key.process_id,
+                                .user = context_.user,
+                                .application_name = context_.settings.find("application_name")->second,
+                                .state = !idle_start              ? SessionState::kActive
+                                         : has_failed             ? SessionState::kIdleInFailedTransaction
+                                         : transaction_.is_open() ? SessionState::kIdleInTransaction
+                                                                  : SessionState::kIdle,
+                                .awaits_lock = context_.locks.is_acquiring()};
+  context_.activity.describe(activity, activity.state != SessionState::kIdle, idle_start);
+  return activity;
+}
+
 void Session::cancel() {
   context_.client.cancel();
   transaction_.cancel_deferred_work();
@@ -108,6 +127,7 @@ Task<> Session::process_messages() {
     while (!has_received_terminate_) {
       std::optional<Error> message_error = co_await process_until_error();
       if (message_error) co_await report_error(std::move(*message_error));
+      if (context_.locks.has_pending_release()) co_await context_.locks.wait_for_releases();
       if (needs_ready_for_query_) send_ready_for_query();
     }
   } catch (const FatalError& fatal) {
@@ -118,6 +138,7 @@ Task<> Session::process_messages() {
   }
   if (transaction_.has_deferred_work()) context_.pipeline.get_open_reply() = {};
   transaction_.roll_back();
+  context_.locks.release(context_.locks.drop_session_locks());
   if (error) append_error(context_.get_output(), *error, Severity::kFatal);
   context_.pipeline.flush_open_reply();
 }
@@ -137,10 +158,12 @@ Task<std::optional<Error>> Session::process_until_error() {
       if (transaction_.is_commit_requested() && type != MessageType::kSync && type != MessageType::kFlush) {
         co_await commit_block(/*ends_command=*/false);
       }
+      if (type == MessageType::kBind && try_refuse_write(*message)) continue;
       if (type != MessageType::kSync) co_await handle_message(*message);
       if (!needs_ready_for_query_) continue;
       if (must_await_block()) co_await commit_block(/*ends_command=*/true);
       co_await transaction_.handle_sync();
+      if (context_.locks.has_pending_release()) co_await context_.locks.wait_for_releases();
       send_ready_for_query();
     }
   } catch (const SqlException& exception) {
@@ -170,6 +193,10 @@ Task<> Session::report_error(Error error) {
   } catch (const SqlException& exception) {
     error = exception.get_error();
   }
+  send_error(error);
+}
+
+void Session::send_error(const Error& error) {
   append_error(context_.get_output(), error, Severity::kError);
   transaction_.record_error();
   is_skipping_to_sync_ = true;
@@ -257,6 +284,24 @@ Task<> Session::handle_parse(std::string_view body) {
   for (sql::Type& type : declared_types) type = sql::get_type_from_oid(reader.read_uint32());
   reader.check_at_end();
   return statements_.prepare(name, text, std::move(declared_types));
+}
+
+// In a retry storm most writes are refused, so that must cost far less than a write. A statement that may
+// have another priority, or may run on this node, is left to submit_write.
+bool Session::try_refuse_write(const Message& bind_message) {
+  const SettingValues& settings = context_.settings.get_values();
+  if (!context_.client.must_refuse_write(settings.priority) || transaction_.is_open() ||
+      settings.is_read_only() || context_.account.user.role == sql::Role::kReadOnly)
+    return false;
+  MessageReader reader(bind_message.get_body());
+  reader.read_string();
+  const PreparedStatement* statement = statements_.find_statement(reader.read_string());
+  if (statement == nullptr || statement->parsed.priority ||
+      (statement->parsed.kind != sql::StatementKind::kWrite &&
+       statement->parsed.kind != sql::StatementKind::kCall))
+    return false;
+  send_error(context_.resources.database.refuse_write(settings.priority));
+  return true;
 }
 
 Task<> Session::handle_bind(std::string_view body) {

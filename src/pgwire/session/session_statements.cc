@@ -15,9 +15,11 @@ std::vector<sql::Column> describe_show(const SessionContext& context, const std:
   return {{setting ? setting->first : name, Type::kText}};
 }
 
-// set_config(name, value, is_local), current_setting(name, missing_ok) and quorate_add_node end in a boolean.
+// set_config(name, value, is_local), current_setting(name, missing_ok), quorate_add_node and quorate_set_node
+// end in a boolean.
 Type get_argument_type(const sql::SessionFunctionDetails& call, size_t index) {
-  if (call.function == "quorate_add_node") return index == 5 ? Type::kBoolean : Type::kText;
+  if (call.function == "quorate_add_node" || call.function == "quorate_set_node")
+    return index == 5 ? Type::kBoolean : Type::kText;
   return index == (call.function == "set_config" ? 2 : 1) ? Type::kBoolean : Type::kText;
 }
 
@@ -44,7 +46,10 @@ sql::Value call_function(SessionContext& context, Portal& portal, const std::str
                          const std::vector<sql::Value>& arguments) {
   if (function == "current_database") return context.resources.database_name;
   if (function == "pg_backend_pid") return int64_t{context.cancel_key.process_id};
-  if (function == "pg_advisory_unlock_all") return std::string();  // There are no advisory locks.
+  if (function == "pg_advisory_unlock_all") {
+    context.locks.release(context.locks.drop_session_locks());
+    return std::string();
+  }
 
   const auto* name = std::get_if<std::string>(&arguments.at(0));
   if (name == nullptr) {
