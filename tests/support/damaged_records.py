@@ -25,7 +25,9 @@ def start_upgrade_with_damaged_records(deployment: Deployment, offset_fractions:
         node.query("SELECT count(*) FROM notes")
     for node, fraction in zip(deployment.nodes, offset_fractions):
         deployment.stop_node(node)
-        path = max(node.data_directory.glob("state/records/*.sst"), key=os.path.getsize)
+        # PREVIOUS_BINARY keeps its request records in tables. Only a table is read when the store opens.
+        request_paths = list(node.data_directory.glob("state/records/*.ids")) if fraction > 0 else []
+        path = max(request_paths or node.data_directory.glob("state/records/*.sst"), key=os.path.getsize)
         with path.open("r+b") as table_file:
             table_file.seek(int(path.stat().st_size * fraction))
             table_file.write(b"damaged")
