@@ -175,8 +175,7 @@ int64_t BtreeCursor::find_new_rowid() {
   return rowid_;
 }
 
-void BtreeCursor::save_position(bool may_be_replaced) {
-  may_be_replaced_ = may_be_replaced || (state_ == State::kSaved && may_be_replaced_);
+void BtreeCursor::save_position() {
   if (state_ == State::kOnEntry) remember_entry();
   state_ = state_ == State::kOnEntry || state_ == State::kSaved ? State::kSaved : State::kInvalid;
 }
@@ -191,15 +190,14 @@ void BtreeCursor::remember_entry() {
   is_table() ? void(rowid_ = get_rowid()) : remember_record(read_whole_record());
 }
 
-void BtreeCursor::find_remembered_entry() {
-  if (!is_table() && saved_record_.empty()) fall_back("malformed page");
+void BtreeCursor::find_remembered_entry(bool compares_all_fields) {
   std::vector<Datum> key;
-  if (!is_table()) unpack_record(Bytes(saved_record_).first(saved_record_.size() - kRecordSlackBytes), key);
-  if (is_table() ? find_rowid(rowid_) : find_key(key)) return;
-  // The record of a table without rowids may have changed under the same key. SQLite then goes on from a
-  // position that depends on one of the other columns.
-  if (may_be_replaced_) reject_lost_position();
-  state_ = State::kAfterErase;
+  if (!is_table()) {
+    if (saved_record_.empty()) fall_back("malformed page");
+    unpack_record(Bytes(saved_record_).first(saved_record_.size() - kRecordSlackBytes), key,
+                  compares_all_fields ? order_->fields.size() : order_->record_key_field_count);
+  }
+  if (!(is_table() ? find_rowid(rowid_) : find_key(key))) state_ = State::kAfterErase;
 }
 
 void BtreeCursor::restore_entry() {

@@ -52,12 +52,13 @@ class BtreeCursor {
   // Each replaces an entry with the same key. With `reuses_search`, the last find_key was for this entry.
   void put_row(int64_t rowid, Bytes record);
   void put_key(std::span<const Datum> key, Bytes record, bool reuses_search);
+  // Adds an entry after all that start with `key`.
+  void append_key(std::span<const Datum> key, Bytes record);
   // move_to_next and move_to_previous may follow.
   void erase_entry();
 
-  // Remembers the current entry by its key, and stops referring to pages. `may_be_replaced` tells that the
-  // change is a put_key.
-  void save_position(bool may_be_replaced);
+  // Remembers the current entry by its key, and stops referring to pages.
+  void save_position();
   // Call after StatementPages::release_views.
   void view_pages_again();
 
@@ -84,7 +85,7 @@ class BtreeCursor {
   void remember_record(Bytes record);
   void remember_entry();
   // Leaves the cursor on the remembered entry, or as if that had just been erased.
-  void find_remembered_entry();
+  void find_remembered_entry(bool compares_all_fields = false);
   BtreePath::Level& get_entry_level() {
     if (state_ != State::kOnEntry) [[unlikely]]
       restore_entry();
@@ -104,7 +105,6 @@ class BtreeCursor {
   const KeyOrder* order_ = nullptr;
   bool is_for_write_ = false;
   State state_ = State::kInvalid;
-  bool may_be_replaced_ = false;       // The saved entry, by another cursor.
   int64_t rowid_ = 0;                  // In a table: the one that was searched or saved.
   std::vector<uint8_t> saved_record_;  // In an index. Ends with kRecordSlackBytes.
   std::vector<uint8_t> overflow_buffer_;

@@ -18,6 +18,11 @@ void BtreeCursor::put_key(std::span<const Datum> key, Bytes record, bool reuses_
   put_record(record);
 }
 
+void BtreeCursor::append_key(std::span<const Datum> key, Bytes record) {
+  search_index(key, /*tie_order=*/-1);
+  put_record(record);
+}
+
 void BtreeCursor::put_record(Bytes record) {
   if (state_ == State::kOnEntry) free_overflow_chain(*path_.pages, get_payload());
   uint8_t body[kPageBytes];
@@ -32,7 +37,6 @@ void BtreeCursor::put_record(Bytes record) {
   if (put_cell({body, end})) return;
   if (!is_table()) remember_record(record);
   state_ = State::kSaved;
-  may_be_replaced_ = false;
 }
 
 bool BtreeCursor::put_cell(Bytes body) {
@@ -58,7 +62,6 @@ bool BtreeCursor::put_cell(Bytes body) {
 
 void BtreeCursor::erase_entry() {
   const Payload payload = get_payload();
-  may_be_replaced_ = false;
   free_overflow_chain(*path_.pages, payload);  // The pages stay readable until the statement ends.
   if (!is_leaf(path_.get_last().page)) return erase_interior_entry();
   const BtreePath::Level& level = path_.get_last();
@@ -83,7 +86,7 @@ void BtreeCursor::erase_interior_entry() {
   const Bytes predecessor = get_cell(leaf.page, --leaf.index).body;
   const std::vector<uint8_t> body(predecessor.begin(), predecessor.end());
   remove_leaf_cell();
-  find_remembered_entry();
+  find_remembered_entry(/*compares_all_fields=*/true);
   if (state_ != State::kOnEntry) fall_back("malformed page");
   put_cell(body);
   state_ = State::kSaved;

@@ -25,7 +25,7 @@ class DamagedTreeCheck {
                                          TestDatabase::kCacheBytes);
     storage::StatementPages pages(transaction);
     const bool is_table = take_byte() % 2 == 0;
-    const KeyOrder order(is_table ? std::vector<FieldOrder>() : std::vector<FieldOrder>(2));
+    const KeyOrder order(is_table ? std::vector<FieldOrder>() : std::vector<FieldOrder>(2), 2);
     const PageNumber root = is_table ? 2 : 3;
     for (size_t count = take_byte() % 24; count > 0; --count) {
       const PageNumber number = take_byte() % 4 == 0 ? root : 2 + take_byte() % database_.used_page_count;

@@ -74,11 +74,9 @@ Interpreter::Interpreter(TransactionContext& context, const Program& program, st
 }
 
 Interpreter::~Interpreter() {
-  for (Cursor& cursor : std::span(cursors_, program_.cursor_count)) {
-    cursor.has_null_row = false;
-    cursor.forget_row();
-    cursor.tree.close_tree();
-    cursor.list.clear();
+  close_cursors(0, program_.cursor_count);
+  if (temporary_) {
+    for (Cursor& cursor : std::span(cursors_, program_.cursor_count)) cursor.temporary_root = 0;
   }
   workspace_.is_in_use = false;
   if (cells_ == nullptr) return;
@@ -226,6 +224,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         break;
       case kReturnFromTrigger: {
         const TriggerCall& call = calls[--trigger_depth_];
+        const Frame& frame = program_.frames[instruction.frame_index];
+        close_cursors(frame.first_cursor, frame.cursor_count);
         outcome_.last_rowid = call.last_rowid;
         outcome_.change_count = call.change_count;
         next = instruction.count != 0 ? instructions + call.instruction->p2 : call.instruction + 1;
@@ -397,12 +397,17 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
 
       case kOpen:
         start_move(p1).tree.open_tree(pages_, p2, get_order(instruction), instruction.flags != 0);
-        cursors_[p1].has_null_row = true;
+        cursors_[p1].is_open = cursors_[p1].has_null_row = true;
         break;
       case kClose:
+        close_cursors(p1, 1);
+        break;
       case kNullRow:
         start_move(p1).tree.clear_position();
-        cursors_[p1].has_null_row = instruction.opcode == kNullRow;
+        cursors_[p1].has_null_row = true;
+        break;
+      case kIfNotOpen:
+        jump_if(!cursors_[p1].is_open || cursors_[p1].has_null_row);
         break;
       case kIfNullRow:
         if (cursors_[p1].has_null_row) registers[p3] = {};
@@ -434,7 +439,7 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         break;
       case kIndexBound:
         jump_if(
-            has_outcome(instruction.flags, cursors_[p1].tree.compare_key(get_key(p3, instruction.count, 0))));
+            has_outcome(instruction.flags, cursors_[p1].tree.compare_key(get_key(cursors_[p1], p3, instruction.count, 0))));
         break;
       case kSeekRowid:
         jump_if(seek_rowid(instruction));
@@ -482,28 +487,29 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         delete_key(instruction);
         break;
 
-      case kListOpen:
-        cursors_[p1].list.clear();
+      case kOpenEphemeral:
+        open_ephemeral_table(instruction);
         break;
-      case kListNewRowid:
-        registers[p2] = make_integer_datum(cursors_[p1].list.get_new_rowid());
+      case kOpenDup:
+        open_duplicate(instruction);
         break;
-      case kListInsert:
-        cursors_[p1].list.add_row(get_integer(registers[p3]),
-                                  registers[p2].has_bytes() ? get_record_bytes(registers[p2]) : Bytes());
+      case kResetSorter:
+        clear_ephemeral_table(cursors_[p1], cursors_[p1].tree.get_root());
         break;
-      case kListRewind:
-        jump_if(!cursors_[p1].list.move_to_first() && p2 != 0);
+      case kSorterInsert:
+        insert_into_sorter(instruction);
         break;
-      case kListNext:
-        count_work();
-        jump_if(cursors_[p1].list.move_to_next());
+      case kSequence:
+        registers[p2] = make_integer_datum(cursors_[p1].sequence_number++);
         break;
-      case kListColumn:
-        read_list_column(instruction);
+      case kSequenceTest:
+        jump_if(cursors_[p1].sequence_number++ == 0);
         break;
-      case kListRowid:
-        registers[p2] = make_integer_datum(cursors_[p1].list.get_rowid());
+      case kRowData:
+        read_row_data(instruction);
+        break;
+      case kPseudoColumn:
+        read_pseudo_column(instruction);
         break;
       default:
         __builtin_unreachable();

@@ -7,7 +7,6 @@
 #include "sql/direct/arena.h"
 #include "sql/direct/btree_cursor.h"
 #include "sql/direct/program.h"
-#include "sql/direct/row_list.h"
 #include "sql/transaction_context.h"
 
 namespace quorate::sql::direct {
@@ -43,13 +42,22 @@ class Interpreter {
 
     static constexpr int kNoField = std::numeric_limits<int>::max();
 
+    bool is_open = false;
     bool has_null_row = false;
     bool is_record_stable = false;    // The bytes of `reader` outlive changes of the tree.
     int next_field_index = kNoField;  // Of `reader`, in the current row.
     RecordReader reader;
     std::optional<int64_t> deferred_rowid;
     BtreeCursor tree;
-    RowList list;
+    int64_t sequence_number = 0;
+    PageNumber temporary_root = 0;  // Of an ephemeral table that no other cursor uses.
+  };
+  // Holds ephemeral tables. They never reach the store.
+  struct TemporaryPages {
+    TemporaryPages(storage::PageTransaction& parent, storage::StatementPages& statement) : transaction(parent, statement) {}
+
+    storage::PageTransaction transaction;
+    storage::StatementPages pages{transaction};
   };
   struct Workspace;
   struct RegisterRange {
@@ -87,16 +95,21 @@ class Interpreter {
   // interpreter_rows.cc: cursors. Each that returns bool tells whether the instruction jumps.
   Cursor& start_move(int index);
   BtreeCursor& finish_deferred_seek(Cursor& cursor);
-  // The key is `count` registers from `first_register` on, or if `count` is 0, the record in
-  // `record_register`.
-  std::span<const Datum> get_key(int first_register, int count, int record_register);
+  // The key is `count` registers from `first_register` on, or if `count` is 0, the record in `record_register`.
+  std::span<const Datum> get_key(const Cursor& cursor, int first_register, int count, int record_register);
+  void close_cursors(int first_index, int count);
+  void open_ephemeral_table(const Instruction& instruction);
+  void open_duplicate(const Instruction& instruction);
+  void clear_ephemeral_table(Cursor& cursor, PageNumber root);
+  void insert_into_sorter(const Instruction& instruction);
+  void read_row_data(const Instruction& instruction);
   bool seek_bound(const Instruction& instruction);
   bool seek_rowid(const Instruction& instruction);
   bool seek_key(const Instruction& instruction);
   void read_column(const Instruction& instruction);
-  void read_list_column(const Instruction& instruction);
+  void read_pseudo_column(const Instruction& instruction);
   Datum read_index_rowid(Cursor& cursor);
-  void prepare_write(Cursor& writer, bool puts_key = false);
+  void prepare_write(Cursor& writer);
   void insert_row(const Instruction& instruction);
   void delete_row(const Instruction& instruction);
   void insert_key(const Instruction& instruction);
@@ -114,6 +127,7 @@ class Interpreter {
   Datum* const registers_;
   Cursor* const cursors_;
   Arena arena_;
+  std::optional<TemporaryPages> temporary_;
   size_t max_arena_bytes_ = kArenaBytesBetweenPauses;
   void* cells_ = nullptr;  // SQLite's copies of the registers, from the first run_on_sqlite on.
   uint64_t delegated_count_ = 0;

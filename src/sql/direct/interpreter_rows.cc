@@ -5,6 +5,8 @@ namespace {
 
 // An undo would need more copies of pages than they are worth.
 constexpr size_t kMaxSavedPageCount = 64;
+// Of all ephemeral tables and sorters. SQLite can move larger ones to files.
+constexpr size_t kMaxTemporaryPageCount = 64;
 
 // Reads the field of a Column instruction. `reader` is at `next_index`, which is not above that. Returns
 // false if the field needs more of the record's bytes.
@@ -36,10 +38,10 @@ BtreeCursor& Interpreter::finish_deferred_seek(Cursor& cursor) {
   return cursor.tree;
 }
 
-std::span<const Datum> Interpreter::get_key(int first_register, int count, int record_register) {
+std::span<const Datum> Interpreter::get_key(const Cursor& cursor, int first_register, int count, int record_register) {
   if (count != 0) return {registers_ + first_register, static_cast<size_t>(count)};
   if (registers_[record_register].type != DatumType::kBlob) fall_back("malformed record");
-  unpack_record(get_record_bytes(registers_[record_register]), workspace_.fields);
+  unpack_record(get_record_bytes(registers_[record_register]), workspace_.fields, cursor.tree.get_order().record_key_field_count);
   return workspace_.fields;
 }
 
@@ -49,7 +51,7 @@ bool Interpreter::seek_bound(const Instruction& instruction) {
     if (registers_[instruction.p3].is_null()) return true;
     get_integer(registers_[instruction.p3]);
   }
-  return !tree.seek_bound(get_key(instruction.p3, instruction.count, 0),
+  return !tree.seek_bound(get_key(cursors_[instruction.p1], instruction.p3, instruction.count, 0),
                           (instruction.flags & kIsForward) != 0, (instruction.flags & kIsInclusive) != 0);
 }
 
@@ -63,7 +65,7 @@ bool Interpreter::seek_rowid(const Instruction& instruction) {
 
 bool Interpreter::seek_key(const Instruction& instruction) {
   Cursor& cursor = start_move(instruction.p1);
-  const std::span<const Datum> key = get_key(instruction.p3, instruction.count, instruction.p3);
+  const std::span<const Datum> key = get_key(cursors_[instruction.p1], instruction.p3, instruction.count, instruction.p3);
   const bool is_found = cursor.tree.find_key(key);
   cursor.has_null_row = !is_found;
   if (instruction.opcode == Opcode::kFound) return is_found;
@@ -93,12 +95,65 @@ void Interpreter::read_column(const Instruction& instruction) {
   if (!cursor.is_record_stable) arena_.keep_bytes(output);
 }
 
-void Interpreter::read_list_column(const Instruction& instruction) {
-  RecordReader reader(cursors_[instruction.p1].list.get_record());
+void Interpreter::read_pseudo_column(const Instruction& instruction) {
+  const Datum& record = registers_[instruction.p1];
+  if (record.type != DatumType::kBlob) fall_back("malformed record");
+  RecordReader reader(get_record_bytes(record));
   int next_index = 0;
-  if (!try_read_field(reader, next_index, instruction, registers_[instruction.p3]))
-    fall_back("ephemeral table");
-  arena_.keep_bytes(registers_[instruction.p3]);
+  if (!try_read_field(reader, next_index, instruction, registers_[instruction.p3])) fall_back("malformed record");
+}
+
+void Interpreter::read_row_data(const Instruction& instruction) {
+  Cursor& cursor = cursors_[instruction.p1];
+  cursor.next_field_index = Cursor::kNoField;
+  const Bytes record = finish_deferred_seek(cursor).read_whole_record();
+  Datum datum = make_bytes_datum(DatumType::kBlob, record.data(), record.size());
+  arena_.keep_bytes(datum);
+  registers_[instruction.p2] = datum;
+}
+
+void Interpreter::close_cursors(int first_index, int count) {
+  for (Cursor& cursor : std::span(cursors_ + first_index, count)) {
+    cursor.is_open = cursor.has_null_row = false;
+    cursor.forget_row();
+    cursor.tree.close_tree();
+  }
+}
+
+void Interpreter::open_ephemeral_table(const Instruction& instruction) {
+  Cursor& cursor = start_move(instruction.p1);
+  if (!temporary_) temporary_.emplace(context_.connection.get_pages(), pages_);
+  if (cursor.temporary_root == 0) cursor.temporary_root = temporary_->pages.allocate_page().first;
+  cursor.tree.open_tree(temporary_->pages, cursor.temporary_root, *static_cast<const KeyOrder*>(instruction.object),
+                        /*is_for_write=*/false);
+  clear_ephemeral_table(cursor, cursor.temporary_root);
+  cursor.is_open = cursor.has_null_row = true;
+  cursor.sequence_number = 0;
+}
+
+void Interpreter::open_duplicate(const Instruction& instruction) {
+  Cursor& cursor = start_move(instruction.p1);
+  Cursor& original = cursors_[instruction.p2];
+  if (!original.is_open) fall_back("cursor lost its row");
+  cursor.tree.open_tree(temporary_->pages, original.tree.get_root(), original.tree.get_order(), /*is_for_write=*/false);
+  cursor.is_open = cursor.has_null_row = true;
+  cursor.sequence_number = 0;
+  original.temporary_root = 0;  // Opening it again must not clear the duplicate's table.
+}
+
+// The table's other pages stay unused until the statement ends.
+void Interpreter::clear_ephemeral_table(Cursor& cursor, PageNumber root) {
+  prepare_write(cursor);
+  cursor.tree.clear_position();
+  build_page(temporary_->pages.edit_page(root, nullptr), cursor.tree.is_table() ? PageType::kTableLeaf : PageType::kIndexLeaf, {}, 0);
+}
+
+// SQLite's sorter is stable too.
+void Interpreter::insert_into_sorter(const Instruction& instruction) {
+  count_work();
+  Cursor& cursor = cursors_[instruction.p1];
+  prepare_write(cursor);
+  cursor.tree.append_key(get_key(cursor, 0, 0, instruction.p2), get_record_bytes(registers_[instruction.p2]));
 }
 
 Datum Interpreter::read_index_rowid(Cursor& cursor) {
@@ -109,13 +164,14 @@ Datum Interpreter::read_index_rowid(Cursor& cursor) {
   return workspace_.fields.back();
 }
 
-void Interpreter::prepare_write(Cursor& writer, bool puts_key) {
+void Interpreter::prepare_write(Cursor& writer) {
+  if (temporary_ && temporary_->pages.get_allocated_pages().size() > kMaxTemporaryPageCount) fall_back("large ephemeral table");
   if (pages_.get_saved_page_count() > kMaxSavedPageCount) fall_back("many rewritten pages");
   writer.forget_row();
   if (!program_.has_cursors_on_one_tree) return;
   for (Cursor& cursor : std::span(cursors_, program_.cursor_count)) {
     if (&cursor == &writer || cursor.tree.get_root() != writer.tree.get_root()) continue;
-    cursor.tree.save_position(/*may_be_replaced=*/puts_key);
+    cursor.tree.save_position();
     cursor.next_field_index = Cursor::kNoField;
   }
 }
@@ -123,7 +179,9 @@ void Interpreter::prepare_write(Cursor& writer, bool puts_key) {
 void Interpreter::insert_row(const Instruction& instruction) {
   count_work();
   const int64_t rowid = get_integer(registers_[instruction.p3]);
-  const Bytes record = get_record_bytes(registers_[instruction.p2]);
+  // An ephemeral table of rowids has NULL for its records.
+  const Datum& record_datum = registers_[instruction.p2];
+  const Bytes record = record_datum.has_bytes() ? get_record_bytes(record_datum) : Bytes();
   const auto* table = static_cast<const ObservedTable*>(instruction.object);
   if (table != nullptr && (instruction.flags & kIsUpdate) == 0) {
     const int64_t observed_rowid = table->layout->has_rowid ? rowid : 0;
@@ -186,15 +244,15 @@ void Interpreter::insert_key(const Instruction& instruction) {
   count_work();
   outcome_.change_count += instruction.flags & kCountsChange;
   Cursor& cursor = cursors_[instruction.p1];
-  prepare_write(cursor, /*puts_key=*/true);
-  cursor.tree.put_key(get_key(instruction.p3, instruction.count, instruction.p2),
+  prepare_write(cursor);
+  cursor.tree.put_key(get_key(cursors_[instruction.p1], instruction.p3, instruction.count, instruction.p2),
                       get_record_bytes(registers_[instruction.p2]), (instruction.flags & kReusesSearch) != 0);
 }
 
 void Interpreter::delete_key(const Instruction& instruction) {
   Cursor& cursor = cursors_[instruction.p1];
   prepare_write(cursor);
-  if (!cursor.tree.find_key(get_key(instruction.p2, instruction.p3, 0))) fall_back("index and table differ");
+  if (!cursor.tree.find_key(get_key(cursors_[instruction.p1], instruction.p2, instruction.p3, 0))) fall_back("index and table differ");
   cursor.tree.erase_entry();
 }
 

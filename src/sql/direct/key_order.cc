@@ -40,14 +40,16 @@ int compare_ascending(const Datum& left, const Datum& right, const FieldOrder& o
 
 }  // namespace
 
-KeyOrder::KeyOrder(std::vector<FieldOrder> field_orders) : fields(std::move(field_orders)) {
-  const auto is_plain = [](const FieldOrder& field) { return !field.is_descending && !field.compare_texts; };
+KeyOrder::KeyOrder(std::vector<FieldOrder> field_orders, size_t key_count)
+    : fields(std::move(field_orders)), record_key_field_count(std::min(key_count, fields.size())) {
+  const auto is_plain = [](const FieldOrder& field) { return !field.is_descending && !field.is_null_large && !field.compare_texts; };
   plain_field_count = std::ranges::find_if_not(fields, is_plain) - fields.begin();
 }
 
 int compare_datums(const Datum& left, const Datum& right, const FieldOrder& order) {
   const int result = compare_ascending(left, right, order);
-  return order.is_descending != 0 ? compare_numbers(0, result) : result;
+  const bool moves_null = order.is_null_large != 0 && (left.is_null() || right.is_null());
+  return (order.is_descending != 0) != moves_null ? compare_numbers(0, result) : result;
 }
 
 std::optional<int> compare_record(Bytes record, std::span<const Datum> key, const KeyOrder& order) {

@@ -9,12 +9,14 @@ namespace quorate::sql::direct {
 // The order of a b-tree's entries. It refers to no connection, so any thread may use it.
 struct KeyOrder {
   KeyOrder() = default;
-  explicit KeyOrder(std::vector<FieldOrder> field_orders);
+  KeyOrder(std::vector<FieldOrder> field_orders, size_t key_count);
 
   // Whether the key is a rowid.
   bool is_table() const { return fields.empty(); }
 
   std::vector<FieldOrder> fields;
+  // If a key comes as a record, only this many fields count. In SQLite they are one more than the key's.
+  size_t record_key_field_count = 0;
   size_t plain_field_count = 0;  // The first fields, which ascend by the BINARY collation.
 };
 

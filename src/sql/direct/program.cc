@@ -2,7 +2,6 @@
 #include "sql/direct/program.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 namespace quorate::sql::direct {
 namespace {
@@ -24,6 +23,11 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"Explain", {kNoop}},
       {"Transaction", {kNoop}},
       {"Trace", {kNoop}},
+      // These only skip searches that would find nothing.
+      {"SeekHit", {kNoop}},
+      {"IfNoHope", {kNoop}},
+      {"FilterAdd", {kNoop}},
+      {"Filter", {kNoop}},
       {"Init", {kGoto, ".a."}},
       {"Goto", {kGoto, ".a."}},
       {"Halt", {kHalt}},
@@ -106,7 +110,20 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"OpenRead", {kOpen, "c.."}},
       {"OpenWrite", {kOpen, "c.."}},
       {"ReopenIdx", {kOpen, "c.."}},
-      {"OpenEphemeral", {kListOpen, "c.."}},
+      {"OpenEphemeral", {kOpenEphemeral, "c.."}},
+      {"SorterOpen", {kOpenEphemeral, "c.."}},
+      {"OpenDup", {kOpenDup, "c.."}},
+      {"OpenPseudo", {kNoop}},
+      {"ResetSorter", {kResetSorter, "c.."}},
+      {"SorterInsert", {kSorterInsert, "cr."}},
+      {"SorterSort", {kRewind, "ca."}},
+      {"Sort", {kRewind, "ca."}},
+      {"SorterNext", {kNext, "ca."}},
+      {"SorterData", {kRowData, "cr."}},
+      {"RowData", {kRowData, "cr."}},
+      {"Sequence", {kSequence, "cr."}},
+      {"SequenceTest", {kSequenceTest, "ca."}},
+      {"IfNotOpen", {kIfNotOpen, "ca."}},
       {"Close", {kClose, "c.."}},
       {"NullRow", {kNullRow, "c.."}},
       {"IfNullRow", {kIfNullRow, "car"}},
@@ -163,7 +180,6 @@ class Translator {
     const Scope* caller = nullptr;
     int depth = 0;
     int first_parameter = 0;  // The caller's register that Param counts from.
-    int first_cursor = 0;
     size_t frame_index = 0;
   };
 
@@ -185,6 +201,7 @@ class Translator {
     scope.first_address = static_cast<int>(program_.instructions.size());
     scope.first_register = std::exchange(program_.register_count, program_.register_count + register_count);
     scope.first_cursor = std::exchange(program_.cursor_count, program_.cursor_count + cursor_count);
+    scope.cursor_count = cursor_count;
     scope.frame_index = program_.frames.size();
     program_.frames.push_back(scope);
     std::vector<Source> sources(size);
@@ -210,7 +227,13 @@ class Translator {
     source.address = address;
     source.rule = &found->second;
     const int cursor = scope.first_cursor + source.p1;
-    if (source.rule->opcode == Opcode::kListOpen) list_cursors_.insert(cursor);
+    if (source.is("OpenPseudo")) {
+      const int record_register = scope.first_register + source.p2;
+      return source.p2 > 0 && pseudo_registers_.try_emplace(cursor, record_register).first->second == record_register;
+    }
+    if (source.rule->opcode == Opcode::kOpenEphemeral || source.rule->opcode == Opcode::kOpenDup)
+      key_field_counts_[cursor] = source.field_count;
+    program_.has_cursors_on_one_tree |= source.rule->opcode == Opcode::kOpenDup;
     if (source.rule->opcode != Opcode::kOpen) return true;
     key_field_counts_[cursor] = source.field_count;
     program_.has_cursors_on_one_tree |=
@@ -237,17 +260,28 @@ class Translator {
     }
     if (source.constant.has_bytes() && source.constant.size > kMaxValueBytes) return false;
     if (rule.operands[0] != 'c') return adapt_register_operands(scope, source, instruction);
-    const bool is_list = list_cursors_.contains(instruction.p1);
     const bool is_tree = key_field_counts_.contains(instruction.p1);
+    if (const auto pseudo = pseudo_registers_.find(instruction.p1); pseudo != pseudo_registers_.end()) {
+      instruction.opcode = rule.opcode == Opcode::kColumn ? Opcode::kPseudoColumn : Opcode::kNoop;
+      instruction.p1 = pseudo->second;
+      return !is_tree && (rule.opcode == Opcode::kColumn || rule.opcode == Opcode::kNullRow || rule.opcode == Opcode::kClose);
+    }
     if (rule.opcode == Opcode::kClose && !is_tree) instruction.opcode = Opcode::kNoop;
-    if (instruction.opcode == Opcode::kNoop) return true;
-    if (is_list == is_tree) return false;
-    return is_list ? adapt_to_list(source, instruction) : adapt_cursor_operands(scope, source, instruction);
+    return instruction.opcode == Opcode::kNoop || (is_tree && adapt_cursor_operands(scope, source, instruction));
+  }
+
+  SqliteInstruction read_neighbor(const Scope& scope, const Source& source, int distance) const {
+    SqliteInstruction neighbor{};
+    sqlite3_get_instruction(program_.statement, scope.subprogram, source.address + distance, &neighbor);
+    return neighbor;
   }
 
   bool adapt_register_operands(const Scope& scope, const Source& source, Instruction& instruction) {
     using enum Opcode;
     switch (instruction.opcode) {
+      case kNoop:
+        // The filter of a join also skips the loops in between, which may call functions.
+        return !source.is("Filter") || std::string_view(read_neighbor(scope, source, 1).opcode).ends_with("Found");
       case kHalt:
         instruction.opcode = source.p1 != 0 ? kFail : scope.depth == 0 ? kHalt : kReturnFromTrigger;
         instruction.count = source.p2 == kIgnoreAction;
@@ -270,7 +304,8 @@ class Translator {
           instruction.constant = make_integer_datum(0);
         }
         if (source.is("Integer")) instruction.constant = make_integer_datum(source.p1);
-        return !instruction.constant.is_null();
+        if (source.is("Blob") && source.constant.is_null()) instruction.opcode = kNoop;  // An empty filter.
+        return instruction.opcode == kNoop || !instruction.constant.is_null();
       case kNull:
         if (source.is("SoftNull")) instruction.p2 = instruction.p1;
         instruction.count = source.is("SoftNull") ? 1 : std::max(source.p3 - source.p2, 0) + 1;
@@ -306,6 +341,12 @@ class Translator {
         instruction.flags = source.is("OpenWrite");
         instruction.object = add_order(scope, source);
         return source.p2 > 1 && source.p3 == 0 && (source.p5 & kRootIsRegister) == 0;
+      case kOpenEphemeral:
+        instruction.object = add_order(scope, source);
+        return true;
+      case kOpenDup:  // With P3, the original is the main program's.
+        instruction.p2 += source.p3 != 0 ? 0 : scope.first_cursor;
+        return true;
       case kSeekBound:
       case kIndexBound:
         instruction.flags = instruction.count;
@@ -330,18 +371,6 @@ class Translator {
       default:
         return true;
     }
-  }
-
-  static bool adapt_to_list(const Source& source, Instruction& instruction) {
-    using enum Opcode;
-    constexpr std::pair<Opcode, Opcode> kListOpcodes[] = {
-        {kListOpen, kListOpen}, {kNewRowid, kListNewRowid}, {kInsert, kListInsert}, {kRewind, kListRewind},
-        {kNext, kListNext},     {kColumn, kListColumn},     {kRowid, kListRowid}};
-    const auto* found =
-        std::ranges::find(kListOpcodes, instruction.opcode, &std::pair<Opcode, Opcode>::first);
-    if (found == std::end(kListOpcodes)) return false;
-    instruction.opcode = found->second;
-    return source.field_count == 0;  // Otherwise it is an index.
   }
 
   static bool is_builtin(const Source& source, std::string_view name) {
@@ -375,8 +404,7 @@ class Translator {
                          : is_builtin(source, "sum") ? kSumStep
                                                      : kAggregateStep;
     instruction.count = source.field_count;
-    SqliteInstruction previous{};
-    sqlite3_get_instruction(program_.statement, scope.subprogram, source.address - 1, &previous);
+    const SqliteInstruction previous = read_neighbor(scope, source, -1);
     if (previous.opcode == std::string_view("CollSeq") && previous.p1 != 0)
       instruction.p1 = scope.first_register + previous.p1;
     return source.p1 == 0;  // Otherwise it removes a row from a window.
@@ -406,10 +434,12 @@ class Translator {
     std::vector<FieldOrder> fields(source.field_count);
     for (int index = 0; index < source.field_count; ++index)
       sqlite3_get_field_order(program_.statement, scope.subprogram, source.address, index, &fields[index]);
-    static const KeyOrder& binary_order = *new KeyOrder({FieldOrder{}});
+    static const KeyOrder& binary_order = *new KeyOrder({FieldOrder{}}, 1);
     if (source.rule->opcode == Opcode::kCompareJump && (fields.empty() || fields[0].compare_texts == nullptr))
       return &binary_order;
-    return program_.orders.emplace_back(std::make_unique<KeyOrder>(std::move(fields))).get();
+    const int sorted_count = source.p3 != 0 ? source.p3 : source.key_field_count;
+    const size_t key_count = source.is("SorterOpen") ? sorted_count : source.key_field_count + 1;
+    return program_.orders.emplace_back(std::make_unique<KeyOrder>(std::move(fields), key_count)).get();
   }
 
   const ObservedTable* add_table(const Source& source, bool has_rowid) {
@@ -431,7 +461,7 @@ class Translator {
   RowObserver& observer_;
   const bool skips_unknown_;
   Program program_;
-  absl::flat_hash_set<int> list_cursors_;
+  absl::flat_hash_map<int, int> pseudo_registers_;  // By cursor.
   absl::flat_hash_map<int, int> key_field_counts_;  // By cursor; 0 for a table.
   absl::flat_hash_map<int, int> cursors_by_root_;
 };

@@ -80,6 +80,7 @@ enum class Opcode : uint8_t {
   kClose,
   kNullRow,
   kIfNullRow,
+  kIfNotOpen,
   kIfEmpty,
   kRewind,
   kLast,
@@ -104,14 +105,15 @@ enum class Opcode : uint8_t {
   kIdxInsert,
   kIdxDelete,
 
-  // For an ephemeral table that is filled and then read.
-  kListOpen,
-  kListNewRowid,
-  kListInsert,
-  kListRewind,
-  kListNext,
-  kListColumn,
-  kListRowid,
+  // Ephemeral tables and sorters are b-trees in TemporaryPages.
+  kOpenEphemeral,  // `object` is a KeyOrder.
+  kOpenDup,        // P2 is the original cursor.
+  kResetSorter,
+  kSorterInsert,
+  kSequence,
+  kSequenceTest,
+  kRowData,
+  kPseudoColumn,  // Column, for the record in register P1.
 };
 
 // The outcomes of a comparison.
@@ -155,6 +157,8 @@ struct Frame {
   void* subprogram = nullptr;
   int first_address = 0;
   int first_register = 0;
+  int first_cursor = 0;
+  int cursor_count = 0;
 };
 
 // A table whose changed rows go to the RowObserver.

@@ -72,7 +72,8 @@ class SeekFinder {
       case kRowid:
       case kNewRowid:
       case kIdxRowid:
-      case kListRowid:
+      case kSequence:
+      case kRowData:
       case kBinaryOnSqlite:
         registers_[p2].reset();
         return;
@@ -85,7 +86,7 @@ class SeekFinder {
       case kSessionFunction:
       case kMakeRecord:
       case kColumn:
-      case kListColumn:
+      case kPseudoColumn:
         registers_[p3].reset();
         return;
       case kCallTrigger:

@@ -34,8 +34,8 @@ TEST(SeekTemplateTest, FollowsParametersIntoKeys) {
   EXPECT_THAT(describe("CALL add_receipt($2, $1, $3, $4, 'food', $5, $6)"),
               UnorderedElementsAre("$2 $1 w", "$2 food $5 $1 w", "$2 w"));
   EXPECT_THAT(describe("SELECT * FROM accounts WHERE user_id = 7"), UnorderedElementsAre("7 "));
-  // The direct path lacks the sorter.
-  EXPECT_THAT(describe("SELECT * FROM receipts WHERE user_id = $1 ORDER BY note"),
+  // The direct path lacks window functions.
+  EXPECT_THAT(describe("SELECT rank() OVER (ORDER BY note) FROM receipts WHERE user_id = $1"),
               UnorderedElementsAre("$1 r"));
   EXPECT_THAT(describe("SELECT * FROM receipts WHERE note = $1"), UnorderedElementsAre());
   EXPECT_THAT(describe_seeks(block.get_executor().list_job_seeks_local("rebuild_summary")),

@@ -21,7 +21,7 @@ struct PageStamp {
 
 class StatementPages;
 
-// A transaction that repeats a statement numbers its new pages from here on.
+// A transaction within a statement numbers its new pages from here on.
 constexpr PageNumber kPrivatePageBase = kMaxPageCount + kMaxOverlayPageCount / 4 * 3;
 
 // The header claims kClaimedPageCount pages and a freelist that never runs out, so SQLite takes every
@@ -40,8 +40,8 @@ class PageTransaction {
   // A write that takes the overlay past `max_overlay_bytes` throws SqlException 54000, and one that takes
   // the overlay pool past its limit throws 53000.
   PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose, size_t max_overlay_bytes);
-  // A local transaction that repeats `statement`, a statement of `parent`, on the pages as they were before
-  // it. It has no snapshot of its own.
+  // A local transaction on the pages of `parent` as they were before `statement`, to repeat that statement or
+  // to hold its ephemeral tables. It has no snapshot of its own.
   PageTransaction(PageTransaction& parent, StatementPages& statement);
   PageTransaction(const PageTransaction&) = delete;
   // Returns the allocated pages that take_changes did not hand over.
