@@ -17,7 +17,7 @@ struct SqliteInstruction {
   void* user_data;                   // Of the function, or the token of the subprogram.
   void (*destroy_user_data)(void*);  // Of the function.
   int field_count;                   // Key fields, function arguments or table columns. 1 for a collation.
-  int key_field_count;  // The first fields of a key, which decide its order.
+  int key_field_count;               // The first fields of a key, which decide its order.
   int is_builtin;                    // The function is SQLite's own.
   int is_unsupported;                // P4 has a property that this structure does not describe.
 };

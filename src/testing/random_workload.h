@@ -233,28 +233,33 @@ class RandomWorkload {
           "UPDATE %t SET j = %j, parent = (SELECT min(k) FROM %o WHERE k > %k) WHERE k = %k",
           "UPDATE %t SET %c = %e WHERE %i = %v AND j < 2", "UPDATE %t SET %i = %e WHERE %C = %v AND j > 3",
           "UPDATE %t SET k = %k WHERE k = %k",
-"UPDATE %t SET %c = %e WHERE k IN (%k, %k, %K + 1) RETURNING k",
+          "UPDATE %t SET %c = %e WHERE k IN (%k, %k, %K + 1) RETURNING k",
           "UPDATE OR IGNORE %t SET k = k + 1, j = %j WHERE k BETWEEN %k AND %K + 5",
           "UPDATE log SET note = 'changed' WHERE id = %k"})
       add_template(Purpose::kUpdate, table, pattern);
     for (const char* pattern :
          {"DELETE FROM %t WHERE k = %k",
-"DELETE FROM %t WHERE k IN (SELECT k + 1 FROM %o WHERE k > %k ORDER BY k LIMIT 20)", "DELETE FROM %t WHERE k BETWEEN %k AND %K + 30",
+          "DELETE FROM %t WHERE k IN (SELECT k + 1 FROM %o WHERE k > %k ORDER BY k LIMIT 20)",
+          "DELETE FROM %t WHERE k BETWEEN %k AND %K + 30",
           "DELETE FROM %t WHERE k >= %k AND k < %K + 150 AND j <> %j RETURNING k, %c",
           "DELETE FROM %t WHERE %i = %v", "DELETE FROM %t WHERE %i < %v AND k %% 5 = %j",
           "DELETE FROM %t WHERE k = %k OR parent = %k", "DELETE FROM log WHERE id BETWEEN %k AND %K + 50"})
       add_template(Purpose::kDelete, table, pattern);
     for (const char* pattern :
          {"SELECT * FROM %t WHERE k = %k",
-"SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 60 ORDER BY %C",
-"SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 90 ORDER BY %C DESC, j LIMIT 7 OFFSET %j",
-"SELECT k, j, %c FROM %t WHERE k BETWEEN %k AND %K + 30 ORDER BY k, %C NULLS FIRST",
-"SELECT j, count(DISTINCT %c), %a FROM %t WHERE k BETWEEN %k AND %K + 80 GROUP BY j",
-"SELECT DISTINCT %c FROM %t WHERE k BETWEEN %k AND %K + 40",
-"SELECT k FROM %t WHERE %i IN (%v, %v, %v) AND j IN (0, %j, %j) AND parent NOT IN (SELECT k FROM %o WHERE k < %j)",
-"SELECT j FROM %t WHERE k BETWEEN %k AND %K + 5 UNION SELECT j + 1 FROM %o WHERE k BETWEEN %K AND %K + 5",
-"WITH RECURSIVE n(i) AS (SELECT %k UNION ALL SELECT i + 7 FROM n WHERE i < %K + 99) SELECT sum(j) FROM n JOIN %t ON k = i",
-"WITH c AS MATERIALIZED (SELECT k, j FROM %t WHERE k BETWEEN %k AND %K + 9) SELECT count(*) FROM c WHERE j < (SELECT max(j) FROM c)",
+          "SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 60 ORDER BY %C",
+          "SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 90 ORDER BY %C DESC, j LIMIT 7 OFFSET %j",
+          "SELECT k, j, %c FROM %t WHERE k BETWEEN %k AND %K + 30 ORDER BY k, %C NULLS FIRST",
+          "SELECT j, count(DISTINCT %c), %a FROM %t WHERE k BETWEEN %k AND %K + 80 GROUP BY j",
+          "SELECT DISTINCT %c FROM %t WHERE k BETWEEN %k AND %K + 40",
+          "SELECT k FROM %t WHERE %i IN (%v, %v, %v) AND j IN (0, %j, %j) AND parent NOT IN (SELECT k FROM "
+          "%o WHERE k < %j)",
+          "SELECT j FROM %t WHERE k BETWEEN %k AND %K + 5 UNION SELECT j + 1 FROM %o WHERE k BETWEEN %K AND "
+          "%K + 5",
+          "WITH RECURSIVE n(i) AS (SELECT %k UNION ALL SELECT i + 7 FROM n WHERE i < %K + 99) SELECT sum(j) "
+          "FROM n JOIN %t ON k = i",
+          "WITH c AS MATERIALIZED (SELECT k, j FROM %t WHERE k BETWEEN %k AND %K + 9) SELECT count(*) FROM c "
+          "WHERE j < (SELECT max(j) FROM c)",
           "SELECT %c, k, %c FROM %t WHERE k < %k ORDER BY k DESC LIMIT 25 OFFSET %j",
           "SELECT * FROM %t WHERE k <= %k ORDER BY k DESC LIMIT 3",
           "SELECT k, %i FROM %t WHERE %C >= %v ORDER BY %C LIMIT 6",

@@ -32,21 +32,26 @@ class DirectDifferentialTest : public testing::TestWithParam<int> {
     return workload_.draw_statement(static_cast<Purpose>(purpose));
   }
 
+  // A later statement may resolve the violation of a deferred foreign key.
+  static uint64_t count_error_fallbacks(const Command& command) {
+    auto& counts = get_thread_statistics().fallback_counts;
+    return counts["error"] + (command.statements.size() == 1 ? counts["foreign key"] : 0);
+  }
+
   void compare_command(const Command& command) {
     SCOPED_TRACE(command.statements[0].text);
     set_mode(Mode::kOff);
     const Execution expected = reference_.execute(command);
     // SQLite also changes the pages that the direct path has built.
     set_mode(workload_.draw(10) == 0 ? Mode::kOff : workload_.draw(3) == 0 ? Mode::kOn : Mode::kCompare);
-    const uint64_t earlier_error_count = get_thread_statistics().fallback_counts["error"];
+    const uint64_t earlier_error_count = count_error_fallbacks(command);
     const Execution actual = database_.execute(command);
     ASSERT_EQ(summarize_result(actual.result), summarize_result(expected.result));
     ASSERT_EQ(encode(actual.result), encode(expected.result));
     ASSERT_EQ(actual.digest, expected.digest);
     ASSERT_EQ(database_.environment.calls, reference_.environment.calls);
     // A defect must not hide behind a fallback.
-    ASSERT_TRUE(expected.result.error ||
-                get_thread_statistics().fallback_counts["error"] == earlier_error_count);
+    ASSERT_TRUE(expected.result.error || count_error_fallbacks(command) == earlier_error_count);
     if (expected.result.error && expected.result.error->sqlstate.starts_with("42")) ++invalid_count_;
   }
 
@@ -113,7 +118,11 @@ TEST_P(DirectDifferentialTest, MatchesSqlite) {
                statistics.untranslated_count, invalid_count_, statistics.fallback_counts);
   }
   EXPECT_LT(invalid_count_, kCommandsPerPhase / 10);
-  EXPECT_GT(statistics.direct_count, kCommandsPerPhase);
+  EXPECT_GT(statistics.direct_count, 2 * kCommandsPerPhase);
+  EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 20);
+  EXPECT_LT(statistics.fallback_counts["large value"] + statistics.fallback_counts["large ephemeral table"] +
+                statistics.fallback_counts["many rewritten pages"],
+            statistics.direct_count / 20);
   for (const char* reason :
        {"error", "foreign key", "large value", "large ephemeral table", "many rewritten pages"})
     statistics.fallback_counts.erase(reason);

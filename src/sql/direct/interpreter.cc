@@ -438,8 +438,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         jump_if(seek_bound(instruction));
         break;
       case kIndexBound:
-        jump_if(
-            has_outcome(instruction.flags, cursors_[p1].tree.compare_key(get_key(cursors_[p1], p3, instruction.count, 0))));
+        jump_if(has_outcome(instruction.flags,
+                            cursors_[p1].tree.compare_key(get_key(cursors_[p1], p3, instruction.count, 0))));
         break;
       case kSeekRowid:
         jump_if(seek_rowid(instruction));

@@ -54,7 +54,8 @@ class Interpreter {
   };
   // Holds ephemeral tables. They never reach the store.
   struct TemporaryPages {
-    TemporaryPages(storage::PageTransaction& parent, storage::StatementPages& statement) : transaction(parent, statement) {}
+    TemporaryPages(storage::PageTransaction& parent, storage::StatementPages& statement)
+        : transaction(parent, statement) {}
 
     storage::PageTransaction transaction;
     storage::StatementPages pages{transaction};
@@ -95,7 +96,8 @@ class Interpreter {
   // interpreter_rows.cc: cursors. Each that returns bool tells whether the instruction jumps.
   Cursor& start_move(int index);
   BtreeCursor& finish_deferred_seek(Cursor& cursor);
-  // The key is `count` registers from `first_register` on, or if `count` is 0, the record in `record_register`.
+  // The key is `count` registers from `first_register` on, or if `count` is 0, the record in
+  // `record_register`.
   std::span<const Datum> get_key(const Cursor& cursor, int first_register, int count, int record_register);
   void close_cursors(int first_index, int count);
   void open_ephemeral_table(const Instruction& instruction);

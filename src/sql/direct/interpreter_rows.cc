@@ -38,10 +38,12 @@ BtreeCursor& Interpreter::finish_deferred_seek(Cursor& cursor) {
   return cursor.tree;
 }
 
-std::span<const Datum> Interpreter::get_key(const Cursor& cursor, int first_register, int count, int record_register) {
+std::span<const Datum> Interpreter::get_key(const Cursor& cursor, int first_register, int count,
+                                            int record_register) {
   if (count != 0) return {registers_ + first_register, static_cast<size_t>(count)};
   if (registers_[record_register].type != DatumType::kBlob) fall_back("malformed record");
-  unpack_record(get_record_bytes(registers_[record_register]), workspace_.fields, cursor.tree.get_order().record_key_field_count);
+  unpack_record(get_record_bytes(registers_[record_register]), workspace_.fields,
+                cursor.tree.get_order().record_key_field_count);
   return workspace_.fields;
 }
 
@@ -65,7 +67,8 @@ bool Interpreter::seek_rowid(const Instruction& instruction) {
 
 bool Interpreter::seek_key(const Instruction& instruction) {
   Cursor& cursor = start_move(instruction.p1);
-  const std::span<const Datum> key = get_key(cursors_[instruction.p1], instruction.p3, instruction.count, instruction.p3);
+  const std::span<const Datum> key =
+      get_key(cursors_[instruction.p1], instruction.p3, instruction.count, instruction.p3);
   const bool is_found = cursor.tree.find_key(key);
   cursor.has_null_row = !is_found;
   if (instruction.opcode == Opcode::kFound) return is_found;
@@ -100,7 +103,8 @@ void Interpreter::read_pseudo_column(const Instruction& instruction) {
   if (record.type != DatumType::kBlob) fall_back("malformed record");
   RecordReader reader(get_record_bytes(record));
   int next_index = 0;
-  if (!try_read_field(reader, next_index, instruction, registers_[instruction.p3])) fall_back("malformed record");
+  if (!try_read_field(reader, next_index, instruction, registers_[instruction.p3]))
+    fall_back("malformed record");
 }
 
 void Interpreter::read_row_data(const Instruction& instruction) {
@@ -124,7 +128,8 @@ void Interpreter::open_ephemeral_table(const Instruction& instruction) {
   Cursor& cursor = start_move(instruction.p1);
   if (!temporary_) temporary_.emplace(context_.connection.get_pages(), pages_);
   if (cursor.temporary_root == 0) cursor.temporary_root = temporary_->pages.allocate_page().first;
-  cursor.tree.open_tree(temporary_->pages, cursor.temporary_root, *static_cast<const KeyOrder*>(instruction.object),
+  cursor.tree.open_tree(temporary_->pages, cursor.temporary_root,
+                        *static_cast<const KeyOrder*>(instruction.object),
                         /*is_for_write=*/false);
   clear_ephemeral_table(cursor, cursor.temporary_root);
   cursor.is_open = cursor.has_null_row = true;
@@ -135,7 +140,8 @@ void Interpreter::open_duplicate(const Instruction& instruction) {
   Cursor& cursor = start_move(instruction.p1);
   Cursor& original = cursors_[instruction.p2];
   if (!original.is_open) fall_back("cursor lost its row");
-  cursor.tree.open_tree(temporary_->pages, original.tree.get_root(), original.tree.get_order(), /*is_for_write=*/false);
+  cursor.tree.open_tree(temporary_->pages, original.tree.get_root(), original.tree.get_order(),
+                        /*is_for_write=*/false);
   cursor.is_open = cursor.has_null_row = true;
   cursor.sequence_number = 0;
   original.temporary_root = 0;  // Opening it again must not clear the duplicate's table.
@@ -145,7 +151,8 @@ void Interpreter::open_duplicate(const Instruction& instruction) {
 void Interpreter::clear_ephemeral_table(Cursor& cursor, PageNumber root) {
   prepare_write(cursor);
   cursor.tree.clear_position();
-  build_page(temporary_->pages.edit_page(root, nullptr), cursor.tree.is_table() ? PageType::kTableLeaf : PageType::kIndexLeaf, {}, 0);
+  build_page(temporary_->pages.edit_page(root, nullptr),
+             cursor.tree.is_table() ? PageType::kTableLeaf : PageType::kIndexLeaf, {}, 0);
 }
 
 // SQLite's sorter is stable too.
@@ -165,7 +172,8 @@ Datum Interpreter::read_index_rowid(Cursor& cursor) {
 }
 
 void Interpreter::prepare_write(Cursor& writer) {
-  if (temporary_ && temporary_->pages.get_allocated_pages().size() > kMaxTemporaryPageCount) fall_back("large ephemeral table");
+  if (temporary_ && temporary_->pages.get_allocated_pages().size() > kMaxTemporaryPageCount)
+    fall_back("large ephemeral table");
   if (pages_.get_saved_page_count() > kMaxSavedPageCount) fall_back("many rewritten pages");
   writer.forget_row();
   if (!program_.has_cursors_on_one_tree) return;
@@ -252,7 +260,8 @@ void Interpreter::insert_key(const Instruction& instruction) {
 void Interpreter::delete_key(const Instruction& instruction) {
   Cursor& cursor = cursors_[instruction.p1];
   prepare_write(cursor);
-  if (!cursor.tree.find_key(get_key(cursors_[instruction.p1], instruction.p2, instruction.p3, 0))) fall_back("index and table differ");
+  if (!cursor.tree.find_key(get_key(cursors_[instruction.p1], instruction.p2, instruction.p3, 0)))
+    fall_back("index and table differ");
   cursor.tree.erase_entry();
 }
 

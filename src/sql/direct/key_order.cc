@@ -42,7 +42,9 @@ int compare_ascending(const Datum& left, const Datum& right, const FieldOrder& o
 
 KeyOrder::KeyOrder(std::vector<FieldOrder> field_orders, size_t key_count)
     : fields(std::move(field_orders)), record_key_field_count(std::min(key_count, fields.size())) {
-  const auto is_plain = [](const FieldOrder& field) { return !field.is_descending && !field.is_null_large && !field.compare_texts; };
+  const auto is_plain = [](const FieldOrder& field) {
+    return !field.is_descending && !field.is_null_large && !field.compare_texts;
+  };
   plain_field_count = std::ranges::find_if_not(fields, is_plain) - fields.begin();
 }
 

@@ -229,7 +229,8 @@ class Translator {
     const int cursor = scope.first_cursor + source.p1;
     if (source.is("OpenPseudo")) {
       const int record_register = scope.first_register + source.p2;
-      return source.p2 > 0 && pseudo_registers_.try_emplace(cursor, record_register).first->second == record_register;
+      return source.p2 > 0 &&
+             pseudo_registers_.try_emplace(cursor, record_register).first->second == record_register;
     }
     if (source.rule->opcode == Opcode::kOpenEphemeral || source.rule->opcode == Opcode::kOpenDup)
       key_field_counts_[cursor] = source.field_count;
@@ -264,10 +265,12 @@ class Translator {
     if (const auto pseudo = pseudo_registers_.find(instruction.p1); pseudo != pseudo_registers_.end()) {
       instruction.opcode = rule.opcode == Opcode::kColumn ? Opcode::kPseudoColumn : Opcode::kNoop;
       instruction.p1 = pseudo->second;
-      return !is_tree && (rule.opcode == Opcode::kColumn || rule.opcode == Opcode::kNullRow || rule.opcode == Opcode::kClose);
+      return !is_tree && (rule.opcode == Opcode::kColumn || rule.opcode == Opcode::kNullRow ||
+                          rule.opcode == Opcode::kClose);
     }
     if (rule.opcode == Opcode::kClose && !is_tree) instruction.opcode = Opcode::kNoop;
-    return instruction.opcode == Opcode::kNoop || (is_tree && adapt_cursor_operands(scope, source, instruction));
+    return instruction.opcode == Opcode::kNoop ||
+           (is_tree && adapt_cursor_operands(scope, source, instruction));
   }
 
   SqliteInstruction read_neighbor(const Scope& scope, const Source& source, int distance) const {
@@ -281,7 +284,8 @@ class Translator {
     switch (instruction.opcode) {
       case kNoop:
         // The filter of a join also skips the loops in between, which may call functions.
-        return !source.is("Filter") || std::string_view(read_neighbor(scope, source, 1).opcode).ends_with("Found");
+        return !source.is("Filter") ||
+               std::string_view(read_neighbor(scope, source, 1).opcode).ends_with("Found");
       case kHalt:
         instruction.opcode = source.p1 != 0 ? kFail : scope.depth == 0 ? kHalt : kReturnFromTrigger;
         instruction.count = source.p2 == kIgnoreAction;
