@@ -1,3 +1,3 @@
-add_executable(engine_benchmark EXCLUDE_FROM_ALL main.cc ../bench/receipt.cc ../bench/schema.cc ../bench/traffic.cc)
-target_link_libraries(engine_benchmark PRIVATE jemalloc quorate_execution)
+add_executable(engine_benchmark EXCLUDE_FROM_ALL main.cc)
+target_link_libraries(engine_benchmark PRIVATE jemalloc quorate_bench quorate_execution)
 set_target_properties(engine_benchmark PROPERTIES OPTIMIZES_AT_LINK_TIME ON)

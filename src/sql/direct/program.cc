@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "sql/direct/btree_page.h"
+
 namespace quorate::sql::direct {
 namespace {
 
@@ -344,7 +346,8 @@ class Translator {
       case kOpen:
         instruction.flags = source.is("OpenWrite");
         instruction.object = add_order(scope, source);
-        return source.p2 > 1 && source.p3 == 0 && (source.p5 & kRootIsRegister) == 0;
+        return static_cast<PageNumber>(source.p2) > storage::kHeaderPage && source.p3 == 0 &&
+               (source.p5 & kRootIsRegister) == 0;
       case kOpenEphemeral:
         instruction.object = add_order(scope, source);
         return true;
