@@ -55,7 +55,7 @@ class RowObserver {
   void begin_statement(TrackingOptions tracking = {}, LockProbe* lock_probe = nullptr);
   void end_statement();
   // Forgets the statement's changes so far, though not in the digest.
-  void restart_statement() { begin_statement(tracker_.get_options()); }
+  void restart_statement() { begin_statement(tracker_.get_options(), lock_probe_); }
   bool has_violation() const { return violation_.has_value(); }
 
   // Returns null unless the only old values that the table's changes need are those of its key.

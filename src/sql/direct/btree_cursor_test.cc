@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "sql/direct/damaged_tree_check.h"
+#include "testing/damaged_tree_check.h"
 
 namespace quorate::sql::direct {
 namespace {

@@ -1,4 +1,4 @@
-#include "sql/direct/damaged_tree_check.h"
+#include "testing/damaged_tree_check.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static quorate::sql::direct::DamagedTreeCheck check;

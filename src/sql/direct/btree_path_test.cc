@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "sql/direct/direct_test_support.h"
+#include "testing/direct_test_support.h"
 
 namespace quorate::sql::direct {
 namespace {

@@ -2,7 +2,7 @@
 // checks each statement's pages. journal/direct-path-tests.md lists the planted bugs that this finds.
 #include <gtest/gtest.h>
 
-#include "sql/direct/direct_test_support.h"
+#include "testing/direct_test_support.h"
 #include "testing/random_workload.h"
 
 namespace quorate::sql::direct {

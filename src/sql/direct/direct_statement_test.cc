@@ -1,7 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/sqlstate.h"
-#include "sql/direct/direct_test_support.h"
+#include "sql/locks/lock_probe.h"
+#include "testing/direct_test_support.h"
 #include "testing/random_workload.h"
 
 namespace quorate::sql::direct {
@@ -98,6 +99,16 @@ TEST_F(DirectStatementTest, FallbackRepeatsNoSideEffect) {
   EXPECT_EQ(get_thread_statistics().fallback_counts, (FallbackCounts{{"large value", 1}}));
   EXPECT_EQ(database_.pending_job_count, 2);
   EXPECT_EQ(database_.read("SELECT id, length(note) FROM t"), "1|4;2|5;3|300000");
+}
+
+TEST_F(DirectStatementTest, FallbackStillLocksChangedRows) {
+  create_numbers(2);
+  LockProbe probe({std::make_shared<HeldLocks>(), std::make_shared<LockSet>(), /*locks_changed_rows=*/true});
+  database_.environment.lock_probe = &probe;
+  TestDatabase::Block block(database_);
+  EXPECT_EQ(block.run({"UPDATE numbers SET note = $1", {}, {std::string(100'000, 'x')}}), "UPDATE 2");
+  EXPECT_EQ(get_thread_statistics().fallback_counts["large value"], 1);
+  EXPECT_EQ(probe.get_calls().size(), 2);
 }
 
 TEST_F(DirectStatementTest, LongStatementStopsAtAnInterrupt) {
