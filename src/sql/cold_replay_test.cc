@@ -32,6 +32,8 @@ const std::vector<std::pair<std::string_view, Texts>> kPlaceholders = {
     {"{number}",
      {"{n}", "-{n}", "{n}.5", "10 / ({n} - 1)", "random() * 9", "exp({n}::float8)", "changes()",
       "last_insert_rowid()", "(SELECT count(*) FROM {table})", "(SELECT max(amount) FROM {table})"}},
+    // From many rows in a page to chains of overflow pages.
+    {"{body}", {"printf('%.*c', {n}0, 'a')", "printf('%.*c', {n}00, 'b')", "printf('%.*c', {n}000, 'c')"}},
     {"{table}", {"parents", "children", "leaves"}},
     {"{n}", {"1", "2", "3", "4", "5", "6", "7"}}};
 
@@ -43,6 +45,8 @@ const Texts kSchema = {
     R"(CREATE TABLE IF NOT EXISTS leaves (id INT PRIMARY KEY DEFAULT 1, amount BIGINT, note VARCHAR(40),
          parent_id INT REFERENCES children DEFERRABLE INITIALLY DEFERRED) WITHOUT ROWID)",
     "CREATE TABLE IF NOT EXISTS audit (note TEXT, at TIMESTAMPTZ DEFAULT now())",
+    "CREATE TABLE files (id BIGINT PRIMARY KEY, body TEXT)",
+    "CREATE INDEX files_by_body ON files (body)",
     "CREATE PROCEDURE add_note(n INTEGER) AS $$ INSERT INTO audit (note) VALUES ((10 / (:n - 1))::text) $$"};
 
 const Texts kSchemaChanges = {
@@ -82,6 +86,14 @@ const Texts kStatements = {
     "INSERT INTO audit (note) VALUES (char(0))",
     "INSERT INTO audit (at) VALUES ({text})",
     "TRUNCATE audit",
+    "INSERT INTO files VALUES ({n}{n}, {body})",
+    "UPDATE files SET body = {body} WHERE id = {n}{n}",
+    "DELETE FROM files WHERE id = {n}{n}",
+    "DELETE FROM files WHERE id % {n} = 0",
+    // These outgrow SQLite's cache, which then writes pages before the commit.
+    "REPLACE INTO files SELECT i * {n}, {body} FROM generate_series(1, {n}0) i",
+    "UPDATE files SET body = {body} WHERE id % {n} = 0",
+    "UPDATE files SET id = id * {n} + 1, body = {body}",
     "SELECT * FROM {table} WHERE {where}",
     "SELECT {number}, {text}",
     "SELECT * FROM summary",
@@ -119,12 +131,14 @@ class ColdReplayTest : public testing::TestWithParam<int> {
   bool commit_entry(const std::function<Execution(TestDatabase&)>& execute) {
     cold_.environment = warm_.environment;  // Stands for the logged inputs.
     const Execution expected = execute(warm_);
+    cold_.logged_pages = warm_.last_reserved_pages;
     const Execution actual = std::async(std::launch::async, [&] {
                                cold_.executor = std::make_unique<Executor>();
                                return execute(cold_);
                              }).get();
     EXPECT_EQ(summarize_execution(actual), summarize_execution(expected));
     EXPECT_EQ(actual.digest, expected.digest);
+    EXPECT_EQ(cold_.last_page_hash, warm_.last_page_hash);
     EXPECT_EQ(cold_.environment.calls, warm_.environment.calls);
     return !expected.result.error;
   }
@@ -198,7 +212,7 @@ class ColdReplayTest : public testing::TestWithParam<int> {
   TestDatabase cold_;
 };
 
-TEST_P(ColdReplayTest, EachEntryHasTheSameDigestAndInputs) {
+TEST_P(ColdReplayTest, EachEntryHasTheSameDigestPagesAndInputs) {
   int success_count = 0;
   for (int entry = 0; entry < kEntryCount && !HasFailure(); ++entry) {
     if (draw_number(3) == 0) discard_execution(draw_number(4) == 0 ? generate_block() : generate_batch());

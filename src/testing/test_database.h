@@ -205,6 +205,11 @@ class TestDatabase {
   Executor reader;
   std::string user = "admin";
   int64_t pending_job_count = 0;
+  // If set, a command or job takes these page numbers, as on a follower.
+  std::optional<std::vector<storage::PageNumber>> logged_pages;
+  // Of the last command or job.
+  std::vector<storage::PageNumber> last_reserved_pages;
+  uint64_t last_page_hash = 0;
   int64_t used_page_count = 0;
   int64_t written_page_count = 0;
 
@@ -214,7 +219,10 @@ class TestDatabase {
     environment.calls.clear();
     storage::PageTransaction pages(store, store.open_installed_snapshot(),
                                    storage::PageTransaction::Purpose::kInstall, kCacheBytes);
+    if (logged_pages) pages.borrow_pages(*logged_pages, /*may_allocate=*/false);
     Execution execution = function(pages);
+    last_reserved_pages = execution.pages.reserved;
+    last_page_hash = storage::hash_page_changes(execution.pages);
     install_pages(std::exchange(execution.pages, {.changes_schema = execution.pages.changes_schema}));
     for (const auto& [key, value] : execution.records) {
       value ? void(environment.records[key] = *value) : void(environment.records.erase(key));

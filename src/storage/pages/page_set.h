@@ -9,7 +9,7 @@
 
 #include "storage/pages/page.h"
 
-struct roaring_bitmap_s;
+struct roaring_bitmap_s;  // NOLINT(readability-identifier-naming): CRoaring declares it.
 
 namespace quorate::storage {
 
