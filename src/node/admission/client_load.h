@@ -16,6 +16,13 @@ struct ClientLoad {
   bool is_admitted_block = false;  // Its next write commits a block that admit_block has admitted.
 };
 
+// What would happen to a connection's next write.
+enum class AdmissionVerdict : uint8_t {
+  kAdmit,
+  kPause,  // The connection should read no further command until one of its writes has an outcome.
+  kRefuse,
+};
+
 // Counts a block that waits for its snapshot, until it is destroyed.
 struct BlockTicketDeleter {
   void operator()(std::atomic<size_t>* count) const { --*count; }
