@@ -24,7 +24,8 @@ void Heartbeats::run_timers() {
     for (const Progress& follower : replicator_.get_followers()) receivers.push_back(follower.id);
     send_round(receivers, IncarnationList{context_.incarnation_list_version, context_.durable.incarnations});
   } else if (needs_round()) {
-    if (now - round_time_ >= kReadRequestSpacing) {
+    const bool has_open_round = reads_.front().round <= round_;
+    if (!has_open_round || now - round_time_ >= kReadRequestSpacing) {
       send_round(choose_confirmers(), std::nullopt);
     } else {
       context_.request_wakeup(round_time_ + kReadRequestSpacing);

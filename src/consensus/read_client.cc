@@ -45,7 +45,8 @@ TimePoint ReadClient::get_next_request_time() const {
   if (requested_ == latest_ && request_term_ == context_.durable.term) return request_time_ + kResendTimeout;
   const PiggybackTimer& votes = context_.vote_timer;
   if (context_.master == context_.self || votes.get_send_time() == context_.now) return context_.now;
-  return std::max(request_time_ + kReadRequestSpacing, votes.get_deadline());
+  const bool has_open_request = requested_ != answered_;
+  return std::max(has_open_request ? request_time_ + kReadRequestSpacing : context_.now, votes.get_deadline());
 }
 
 void ReadClient::run_timers() {

@@ -107,7 +107,7 @@ class LocalTransaction {
   virtual void set_lock_probe(sql::LockProbe* /*probe*/) {}
   virtual std::optional<sql::User> find_user(const std::string& name) = 0;
   virtual std::vector<sql::Statement> list_sequence_updates() const { return {}; }
-  virtual bool has_attempted_write() const { return false; }
+  virtual uint64_t get_write_attempt_count() const { return 0; }
   // Whether its changed pages hold memory that another execution has been refused after `start`.
   virtual bool has_lease_contended_since(TimePoint /*start*/) const { return false; }
 };

@@ -198,8 +198,8 @@ std::vector<direct::SeekTemplate> Executor::list_job_seeks_local(const std::stri
   return call_session(*journaled_session_, &Session::list_job_seeks_local, procedure_name);
 }
 
-bool Executor::has_attempted_write() const {
-  return journaled_session_ != nullptr && journaled_session_->get_context().write_check_count != 0;
+uint64_t Executor::get_write_attempt_count() const {
+  return journaled_session_ == nullptr ? 0 : journaled_session_->get_context().write_check_count;
 }
 
 std::vector<Statement> Executor::list_sequence_updates() const {

@@ -73,8 +73,8 @@ class Executor {
   std::vector<direct::SeekTemplate> list_job_seeks_local(const std::string& procedure_name);
   // See sequence_functions.h. Does not throw.
   std::vector<Statement> list_sequence_updates() const;
-  // Whether a statement of the local block has attempted a write. Does not throw.
-  bool has_attempted_write() const;
+  // Rises with each write that a statement of the local block attempts. Does not throw.
+  uint64_t get_write_attempt_count() const;
 
  private:
   // While `is_in_use` is set, release_idle_sessions leaves the sessions alone.

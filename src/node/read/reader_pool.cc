@@ -104,7 +104,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::vector<sql::Statement> list_sequence_updates() const override {
     return executor_->list_sequence_updates();
   }
-  bool has_attempted_write() const override { return executor_->has_attempted_write(); }
+  uint64_t get_write_attempt_count() const override { return executor_->get_write_attempt_count(); }
   bool has_lease_contended_since(TimePoint start) const override {
     return pages_.get_lease().is_contended_since(start);
   }

@@ -47,6 +47,7 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
   LocalRunResult result{.commit_index = transaction.get_commit_index()};
   ResultSize result_size;
   size_t executed_count = 0;
+  const uint64_t earlier_write_count = transaction.get_write_attempt_count();
   transaction.set_lock_probe(run.lock_probe.get());
   const absl::Cleanup clear_probe = [&] { transaction.set_lock_probe(nullptr); };
   try {
@@ -84,7 +85,8 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
   run.statements.resize(executed_count);
   result.executed_statements = std::move(run.statements);
   result.sequence_updates = transaction.list_sequence_updates();
-  result.has_attempted_write = transaction.has_attempted_write();
+  result.has_attempted_write = transaction.get_write_attempt_count() != 0;
+  result.has_run_attempted_write = transaction.get_write_attempt_count() != earlier_write_count;
   return result;
 }
 

@@ -278,6 +278,8 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
     }
   }
   merge_declared_types(*statement);
+  const StatementKind kind = statement->parsed.kind;
+  if (kind == StatementKind::kBegin || kind == StatementKind::kCommit) snapshot_index = Index();
   if (snapshot_index && !statement->description.is_from_former_schema)
     cache.insert(schema_version, context_.user, {statement, *snapshot_index});
   co_return statement;

@@ -174,7 +174,7 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
                                                    node::SnapshotRequest request,
                                                    const LocalRunResult& previous,
                                                    const LocalRunResult& earlier) {
-  const bool has_left_no_trace = locking.is_read && !previous.command.error && !previous.has_attempted_write;
+  const bool has_left_no_trace = locking.is_read && !previous.command.error && !previous.has_run_attempted_write;
   if (!state_.local || !has_left_no_trace || request.min_commit_index > state_.snapshot_index) {
     if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() ||
         state_.sequence_update_count != 0) {
@@ -208,7 +208,7 @@ Task<> Transaction::acquire_locks_for_command() {
   LocalRunResult result = co_await run_locally(std::move(run), Index{});
   if (result.command.error && ends_lock_run(*result.command.error)) {
     state_.deferred.clear();
-    resolve_local_run(std::move(result));  // Throws the error.
+    co_return resolve_local_run(std::move(result));  // Throws the error.
   }
   for (const LockingStatement& entry : locking) {
     if (entry.reads_activity) continue;

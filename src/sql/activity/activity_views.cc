@@ -81,6 +81,7 @@ struct SessionRows {
   static std::vector<Row> list_rows(TransactionContext& context) {
     const ClusterActivity& activity = get_activity(context);
     std::vector<Row> rows;
+    rows.reserve(activity.sessions.size());
     for (const SessionActivity& session : activity.sessions)
       rows.push_back(make_session_row(context, activity, session));
     return rows;
@@ -119,6 +120,7 @@ struct LockRows {
     const ClusterActivity& activity = get_activity(context);
     SessionsByConnection sessions = index_sessions(activity);
     std::vector<Row> rows;
+    rows.reserve(activity.locks.size());
     for (const LockActivity& entry : activity.locks)
       rows.push_back(make_lock_row(entry, sessions[{entry.node, entry.connection_id}]));
     return rows;
@@ -175,8 +177,8 @@ Value list_blocking_process_ids(TransactionContext& context, Value& process_id) 
   if (awaited == activity.locks.end()) return "[]";
   SessionsByConnection sessions = index_sessions(activity);
   std::set<uint32_t> process_ids;
-  for (auto earlier = awaited;
-       earlier != activity.locks.begin() && (--earlier)->lock.key == awaited->lock.key;) {
+  for (auto earlier = std::make_reverse_iterator(awaited);
+       earlier != activity.locks.rend() && earlier->lock.key == awaited->lock.key; ++earlier) {
     const SessionActivity* blocker = sessions[{earlier->node, earlier->connection_id}];
     if (blocker != nullptr && !is_own(*earlier) && are_conflicting(earlier->lock.mode, awaited->lock.mode))
       process_ids.insert(blocker->process_id);

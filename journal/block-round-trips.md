@@ -1,0 +1,51 @@
+# The round trips of a block
+
+## Problem
+
+In `quorate bench blocks`, a block took over three round trips: a median of 38 ms in the master's site, and 135 ms in the far one. A default read on an idle node took 1.04 ms.
+
+## Where they went
+
+| step | before | now |
+| --- | --- | --- |
+| `SET LOCAL quorate.request_id`, or a first `SAVEPOINT` | a read index, and a snapshot with its own SQLite connection | a lookup in what the node has applied |
+| the first query | a second read index, since it must see what was acknowledged after `SET LOCAL` | one read index, and the check of the ID again |
+| `COMMIT` | the commit | the same |
+
+The first snapshot was always discarded, and it held a connection during the second wait. At 40,000 blocks a second that made hundreds of connections a node, each with a cold cache.
+A retry at a node that has not applied its first attempt now gets 22023 at its first query, and not at `SET LOCAL`. One with no query gets it at `COMMIT`.
+
+## One round trip
+
+| option | why not |
+| --- | --- |
+| request the read index at `BEGIN` | The first query must see a write that was acknowledged after `BEGIN`, as in PostgreSQL (`bug-first-query-after-savepoint.md`). |
+| answer writes from the node's own snapshot, and let `COMMIT` validate | Every reply to a write shows state. After another node has acknowledged a row, an `INSERT` of its key would succeed, and an `UPDATE` of it would report 0 rows. Confirming only errors and empty results leaves the first case. A client that rolls back is never told. |
+| a read lease | It depends on clocks. |
+
+So the default stays at two. A block takes one under `quorate.read_consistency = 'session'`, which accepts those stale replies, and if its writes arrive together with its `COMMIT`.
+
+## The idle read
+
+Three timers each spaced requests by 1 ms, to batch them under load: the network thread's wake-up, a follower's request, and the master's round of confirmations.
+A client that read again at once always met one. Each now applies only while an earlier request is open, which batches just as well. My first fix covered only the wake-up, and changed nothing on three nodes.
+
+A cluster's only member needs no confirmation: its commit index is a read index, so the read never reaches the network thread.
+
+## Overload
+
+Admission used to decide at `COMMIT`, after the node had executed the block. It now decides at the first write, and never refuses an admitted block.
+
+| option | consequence |
+| --- | --- |
+| check the limit of outstanding writes at the first write | The commit follows a round trip later, so every block that arrives in a dip is admitted, and the load oscillates. |
+| count a block from its first write to its commit | Idle blocks would use up the limit. |
+| **count blocks while they await their snapshot, in one window of twice the limit** | That wait is about as long as a commit, and does not depend on the client. |
+
+Only the last was built.
+
+## CPU time
+
+In a profile of a follower at 9,000 blocks a second, on a busy machine, the front end took 58% of the node's time, and the first execution of the statements 9%. Most of the rest of that 58% is the
+kernel's work for six requests and six replies, which a driver that sends one statement at a time cannot avoid.
+The check of the request ID no longer parses a statement, and `BEGIN` and `COMMIT` are parsed once for each thread. Each was 1 to 2% of a profile; neither was timed alone.
