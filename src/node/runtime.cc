@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/memory/memory_shares.h"
 #include "base/thread.h"
 #include "node/format_versions.h"
@@ -75,7 +76,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       monitor_(self_, engine_),
       snapshot_source_(engine_.get_replica(), log_, directory, reads_,
                        [this](const auto& visitor) {
-                         visit_driver([&](ConsensusDriver& driver) { visitor(driver.get_core()); });
+                         visit_driver([&](ConsensusDriver& driver) { visitor(driver.use_core()); });
                        }),
       rpc_(network_, transport_, snapshots_,
            std::bind_front(&SnapshotSource::answer_request, &snapshot_source_),
@@ -88,6 +89,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
   close_idle_snapshot_sessions();
   snapshot_source_thread_ = start_io_thread("snapshot_source", snapshots_);
   disk_thread_ = start_io_thread("disk", disk_);
+  boost::asio::post(network_, request_short_time_slice);
   network_thread_ = start_io_thread("network", network_);
 }
 
@@ -133,7 +135,7 @@ void Runtime::poll(TimePoint now) {
   if (consensus_) update_isolation(now);
   expire_requests(now);
   sample_status(now);
-  if (self_.is_voter) writes_.report_preparations(engine_.list_slow_preparations());
+  if (consensus_ && consensus_->is_voter()) writes_.report_preparations(engine_.list_slow_preparations());
 }
 
 void Runtime::continue_replay() {
