@@ -46,7 +46,8 @@ TimePoint ReadClient::get_next_request_time() const {
   const PiggybackTimer& votes = context_.vote_timer;
   if (context_.master == context_.self || votes.get_send_time() == context_.now) return context_.now;
   const bool has_open_request = requested_ != answered_;
-  return std::max(has_open_request ? request_time_ + kReadRequestSpacing : context_.now, votes.get_deadline());
+  return std::max(has_open_request ? request_time_ + kReadRequestSpacing : context_.now,
+                  votes.get_deadline());
 }
 
 void ReadClient::run_timers() {

@@ -181,7 +181,8 @@ TEST(LockTableRandomTest, KeepsExclusionAndProgress) {
     };
     const auto draw_locks = [&] {
       std::vector<sql::Lock> locks(1 + random() % 3);
-      for (sql::Lock& lock : locks) lock = make_lock(static_cast<int64_t>(random() % 4), sql::kLockModes.at(random() % 4));
+      for (sql::Lock& lock : locks)
+        lock = make_lock(static_cast<int64_t>(random() % 4), sql::kLockModes.at(random() % 4));
       return locks;
     };
     for (int step = 0; step < 200; ++step) {

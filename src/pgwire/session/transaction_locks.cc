@@ -174,7 +174,8 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
                                                    node::SnapshotRequest request,
                                                    const LocalRunResult& previous,
                                                    const LocalRunResult& earlier) {
-  const bool has_left_no_trace = locking.is_read && !previous.command.error && !previous.has_run_attempted_write;
+  const bool has_left_no_trace =
+      locking.is_read && !previous.command.error && !previous.has_run_attempted_write;
   if (!state_.local || !has_left_no_trace || request.min_commit_index > state_.snapshot_index) {
     if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() ||
         state_.sequence_update_count != 0) {
