@@ -99,11 +99,16 @@ def test_node_that_missed_the_announcement_serves_on_while_it_executes_the_comma
 
 def start_announced_job(master):
     """Returns the job's execution time in seconds. The master now waits longer than that for followers."""
+    def list_job_errors():
+        return master.query("SELECT error FROM quorate_jobs WHERE state = 'failed'")
+
     master.query("CREATE PROCEDURE rebuild() AS $$ "
                  f"INSERT INTO reports SELECT 0, max(i) FROM ({make_series(25_000_000)}) $$")
     master.query("SELECT enqueue('rebuild')")
     started_at = time.monotonic()
-    wait_until(lambda: master.get_metric(ANNOUNCEMENTS) >= 1, "the master announces the job", JOB_TIMEOUT_S)
+    wait_until(lambda: master.get_metric(ANNOUNCEMENTS) >= 1 or list_job_errors(),
+               "the master announces the job", JOB_TIMEOUT_S)
+    assert list_job_errors() == []
     return time.monotonic() - started_at
 
 

@@ -103,7 +103,6 @@ Master::Action Master::execute_and_sequence(Run& run, TimePoint started_at) {
   const bool has_used_long_cpu_time = has_limits && cpu_timer.has_exceeded(kLongTaskCpuTime, finished_at);
   if (has_used_long_cpu_time) check_limits(run.lane, started_at, finished_at);
   const RecordState& records = replica_.get_records();
-  if (task.is_job()) check_job_backlog(records.get_pending_job_count(), attempt.records.pending_job_delta);
   if (const std::optional<int64_t> time_ms = environment->get_oldest_request_time_ms()) {
     if (const std::optional<int64_t> horizon_ms =
             find_next_request_horizon(records, get_expiry_time_ms_(), *time_ms))

@@ -19,6 +19,8 @@ constexpr size_t kEntriesPerWorker = 16;
 // Two workers take more CPU time for an entry than one, so a second starts only if votes would be this late.
 constexpr Duration kBacklogPerWorker = std::chrono::microseconds(500);
 constexpr size_t kStartableEntriesPerWorker = 2;
+// Installed without the lock in between. The entries that depend on them wait for all.
+constexpr size_t kMaxInstalledRunCount = 8;
 // One crash may be an accident, and a refusal can cost a snapshot.
 constexpr int kCrashesBeforeRefusal = 2;
 // Whatever the master finished, followers must finish, so the next entry to install has no memory limit. One
@@ -279,24 +281,31 @@ bool Replayer::has_crashed_repeatedly(const Slot& slot) const {
 
 void Replayer::install_finished_slots(Lock& lock) {
   // An installation may execute its entry again, so a run of them could overfill the page cache.
-  while (can_install() && !is_refusing_ && !workers_.is_paused() && !replica_.is_backlogged()) {
+  const auto may_continue = [&] { return !workers_.is_paused() && !replica_.is_backlogged(); };
+  while (can_install() && !is_refusing_ && may_continue()) {
     is_installing_ = true;
-    Slot& slot = slots_.front();
+    absl::InlinedVector<Slot*, kMaxInstalledRunCount> run;
+    for (auto slot = slots_.begin();
+         slot != slots_.end() && slot->is_finished && run.size() < kMaxInstalledRunCount; ++slot)
+      run.push_back(&*slot);
     update_ready_count();
     lock.unlock();
-    const Outcome outcome = install_slot(slot);
+    Outcome outcome = Outcome::kInstalled;
+    size_t installed_count = 0;
+    do {
+      outcome = install_slot(*run[installed_count]);
+    } while (outcome == Outcome::kInstalled && ++installed_count < run.size() && may_continue());
     lock.lock();
     is_installing_ = false;
     is_refusing_ = outcome == Outcome::kRefused;
-    if (outcome != Outcome::kAbandoned) {
-      first_retry_time_.reset();
-    } else if (!first_retry_time_) {
-      first_retry_time_ = Clock::now();
+    if (outcome != Outcome::kAbandoned || installed_count > 0) first_retry_time_.reset();
+    if (outcome == Outcome::kAbandoned && !first_retry_time_) first_retry_time_ = Clock::now();
+    if (installed_count > 0) schedule_.set_installed_index(run[installed_count - 1]->index);
+    for (; installed_count > 0; --installed_count) {
+      release_slot(slots_.front());
+      slots_.pop_front();
     }
     if (outcome != Outcome::kInstalled) return;
-    schedule_.set_installed_index(slot.index);
-    release_slot(slot);
-    slots_.pop_front();
   }
 }
 

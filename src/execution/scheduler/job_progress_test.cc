@@ -61,6 +61,31 @@ TEST_F(JobProgressTest, JobThatFailsAloneIsDeferred) {
   EXPECT_TRUE(scheduler.start_task(now));
 }
 
+TEST_F(JobProgressTest, FullBacklogDelaysAJobWhileOthersShortenIt) {
+  const auto run_next_job = [&](int64_t pending_job_delta) {
+    TaskScheduler::Run run = scheduler.start_task(now).value();
+    const Action action =
+        scheduler.finish_attempt(run, {.is_valid = true, .pending_job_delta = pending_job_delta}, now);
+    if (action == Action::kInstall) scheduler.finish_task(run, Index{1}, now);
+    return action;
+  };
+  submit_jobs(1);
+  for (uint64_t id = 2; id < 20; ++id) {
+    scheduler.tick(now += seconds(2), 0, kMaxPendingJobCount);
+    ASSERT_EQ(run_next_job(1000), Action::kStop);
+    scheduler.submit({.id = {{}, id}, .connection_id = id, .work = make_shared_bytes("")});
+    ASSERT_EQ(run_next_job(-1), Action::kInstall);
+  }
+  scheduler.tick(now += seconds(2), 0, kMaxPendingJobCount - 1000);
+  EXPECT_EQ(run_next_job(1000), Action::kInstall);
+
+  submit_jobs(1);
+  for (const Action expected_action : {Action::kStop, Action::kExecute}) {
+    scheduler.tick(now += seconds(20), 0, kMaxPendingJobCount);
+    EXPECT_EQ(run_next_job(1000), expected_action);
+  }
+}
+
 TEST_F(JobProgressTest, LongJobsWaitUntilEarlierOnesAreApplied) {
   submit_jobs(2);
   TaskScheduler::Run first = scheduler.start_task(now).value();

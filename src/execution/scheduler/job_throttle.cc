@@ -1,11 +1,6 @@
 #include "execution/scheduler/job_throttle.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-
-#include "base/error.h"
-#include "base/sqlstate.h"
 
 namespace quorate::execution {
 namespace {
@@ -13,16 +8,8 @@ namespace {
 constexpr int64_t kMaxSmallJobCount = 100;
 // Five jobs finish for every four that are queued, so an excessive backlog shrinks.
 constexpr double kDebtPerQueuedJob = 1.25;
-constexpr int64_t kMaxPendingJobCount = 1'000'000;
 
 }  // namespace
-
-void check_job_backlog(int64_t pending_job_count, int64_t pending_job_delta) {
-  if (pending_job_delta <= 0 || pending_job_count + pending_job_delta <= kMaxPendingJobCount) return;
-  throw SqlException(sqlstate::kProgramLimitExceeded,
-                     fmt::format("the job queues {} jobs, which exceeds the limit of {} pending jobs",
-                                 pending_job_delta + 1, kMaxPendingJobCount));
-}
 
 ProducerKind JobThrottle::classify_command(int64_t pending_job_delta) const {
   if (pending_job_delta <= 0 || excess_job_count_ + pending_job_delta <= 0) return ProducerKind::kNone;

@@ -14,9 +14,8 @@ namespace quorate::execution {
 enum class ProducerKind : uint8_t { kNone, kSmall, kBulk };
 constexpr size_t kProducerKindCount = 3;
 
-// Throws 54000 if a job that adds `pending_job_delta` jobs would take the backlog past its bound. Such a job
-// cannot wait as a command does, since the backlog may hold only jobs like it.
-void check_job_backlog(int64_t pending_job_count, int64_t pending_job_delta);
+// No job takes the backlog past this.
+constexpr int64_t kMaxPendingJobCount = 1'000'000;
 
 // Keeps jobs and commands from crowding each other out where execution time is not the scarce resource.
 //

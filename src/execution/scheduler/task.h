@@ -43,6 +43,7 @@ struct Task {
   Index parked_snapshot_index;
   std::shared_ptr<LongTask> long_task;  // Null until an attempt runs long.
   bool was_deferred = false;
+  bool is_replaced_with_failure = false;
   bool has_long_permit = false;
   bool has_sole_permit = false;  // It is the only long task of its class.
 
@@ -53,6 +54,7 @@ struct Task {
     work = make_shared_bytes(
         encode(is_job() ? Work(RunJob{static_cast<int64_t>(id.number), error}) : Work(Reject{error})));
     long_task.reset();
+    is_replaced_with_failure = true;
   }
 };
 

@@ -41,6 +41,10 @@ constexpr int kMaxLostAnnouncementCount = 4;
 constexpr int kJobDeferralFactor = 20;
 constexpr Duration kMinJobDeferral = milliseconds(1000);  // Unique jobs are this far apart anyway.
 constexpr Duration kMaxJobDeferral = milliseconds(10'000);
+// A job whose successors do not fit the backlog waits while other jobs shorten it. The backlog may hold only
+// jobs like it, so the wait ends after this long without progress, or if this many jobs are parked.
+constexpr Duration kBacklogProgressTimeout = std::chrono::seconds(10);
+constexpr size_t kMaxBacklogParkedJobCount = 4096;
 
 // No client retries a job, so it outlasts this node's own trouble. It also waits if even its failure cannot
 // be recorded.
@@ -77,6 +81,7 @@ void TaskScheduler::record_preparations(std::span<const PreparationReport> repor
 }
 
 void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t pending_job_count) {
+  pending_job_count_ = pending_job_count;
   queue_.set_backlog(unapplied_entry_count, pending_job_count);
   while (!deferred_lanes_.empty() && deferred_lanes_.begin()->first <= now)
     queue_.unpark(*deferred_lanes_.extract(deferred_lanes_.begin()).mapped());
@@ -104,6 +109,9 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
   const bool has_waited = end_follower_wait(run, now);
   if (!has_waited) {
     run.pending_job_delta = outcome.pending_job_delta;
+    if (run.task.is_job() && run.pending_job_delta > 0 &&
+        pending_job_count_ + run.pending_job_delta > kMaxPendingJobCount)
+      return wait_for_backlog(run, now);
     if (queue_.must_throttle(run.lane, run.pending_job_delta)) {
       end_run(run);
       run.task.long_task.reset();
@@ -223,6 +231,8 @@ TimePoint TaskScheduler::get_wait_end(const Run& run) const {
 
 Duration TaskScheduler::finish_task(Run& run, Index index, TimePoint now) {
   if (!run.task.long_task) last_short_index_ = index;
+  if (run.task.is_job() && run.pending_job_delta < 0 && !run.task.is_replaced_with_failure)
+    backlog_full_since_.reset();
   end_run(run);
   const Duration execution_time = now - run.started_at - run.follower_wait;
   queue_.finish(run.lane, {execution_time, run.pending_job_delta});
@@ -268,6 +278,18 @@ void TaskScheduler::abandon_task(Run& run) {
   end_run(run);
   run.task.long_task.reset();
   queue_.requeue(run.lane);
+}
+
+TaskScheduler::Action TaskScheduler::wait_for_backlog(Run& run, TimePoint now) {
+  if (!backlog_full_since_) backlog_full_since_ = now;
+  if (run.pending_job_delta < kMaxPendingJobCount && now - *backlog_full_since_ < kBacklogProgressTimeout &&
+      queue_.get_parked_job_count() < kMaxBacklogParkedJobCount)
+    return defer_task(run, now + kMinJobDeferral);
+  run.task.replace_with_failure(
+      {sqlstate::kProgramLimitExceeded,
+       fmt::format("the job queues {} jobs, which exceeds the limit of {} pending jobs",
+                   run.pending_job_delta + 1, kMaxPendingJobCount)});
+  return Action::kExecute;
 }
 
 TaskScheduler::Action TaskScheduler::defer_task(Run& run, TimePoint resume_at) {

@@ -98,6 +98,7 @@ class TaskScheduler {
   Action validate_attempt(Run& run, const AttemptOutcome& outcome);
   void reserve_after_conflict(Run& run, std::span<const Resource> read_set, Index snapshot_index,
                               bool is_expensive);
+  Action wait_for_backlog(Run& run, TimePoint now);
   Action defer_task(Run& run, TimePoint resume_at);
   void end_run(Run& run);
   void adapt_concurrency(bool has_conflicted);
@@ -110,6 +111,8 @@ class TaskScheduler {
   std::multimap<TimePoint, CommandQueue::Lane*> deferred_lanes_;
   std::map<std::pair<CommandId, bool>, TimePoint> report_times_;  // By the fields of a PreparationReport.
   Index last_short_index_;
+  int64_t pending_job_count_ = 0;
+  std::optional<TimePoint> backlog_full_since_;  // No job has shortened the backlog since.
   TimePoint next_interrupt_scan_at_;
 
   size_t concurrency_ = options_.max_concurrency;
