@@ -56,3 +56,10 @@ It is not in the product. In a profile of the `pgwire` thread, the kernel has ov
 | with Parse and Describe | 1.8 | 14,800 |
 | a read | 1.3 | 11,200 |
 | `SET quorate.min_commit_index`, then a read | 4.9 | 34,800; 32,300 once the tokenizer compared only operators with the right first byte |
+
+## One lock for a batch
+
+The prototype found the master's lock held for 2.5 to 4.7 µs an entry, which limits eight workers to 190,000 a second. A node of six on 32 CPUs has three workers at most.
+In a profile of `engine_benchmark` with those, validation, installation and the scheduler take 11% of the master's workers, and waiting for locks 3%; in replay, installation takes 11%. Most of that is the installation's own cache misses,
+which a batch would have too. Replay now installs up to eight finished entries between two acquisitions of its lock; its gain is below what separate runs resolve.
+The master still sequences each attempt at once. Attempts that waited for their batch would conflict more often, and a long or blocked one would hold back the finished ones beside it.

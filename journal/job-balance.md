@@ -71,3 +71,8 @@ On every node, compactions grew: see [record-store.md](record-store.md#a-queue-o
 | 1,000 | 40.8 µs | 30.7 µs | 30.3 µs | 20.9 µs |
 | 100,000 | 55.0 µs | 31.1 µs | 29.9 µs | 22.3 µs |
 | 1,000,000 | 52.2 µs | 33.4 µs | 28.1 µs | 22.4 µs |
+
+## A full backlog delays a job
+
+In `starvation` with stolen CPUs, jobs that queue 1,000 jobs each failed with 54000 at the bound, although the backlog was full of jobs that would shorten it. Such a job now waits and tries again every second.
+The bound exists for a job that multiplies itself, where waiting would never end. So the job still fails if no job has shortened the backlog for 10 s, or if 4,096 are waiting.
