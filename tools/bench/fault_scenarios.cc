@@ -204,9 +204,8 @@ void play_outage(Run& run) {
   }
   wait_for_replies(run, 0.02, [](const Counters& growth) { return growth.acknowledged_count > 0; });
   const Phase& backlog = run.begin_phase("backlog", run.get_rate());
-  wait_for_replies(run, 0.5, [](const Counters& growth) {
-    return 2 * growth.late_count < growth.acknowledged_count;
-  });
+  wait_for_replies(run, 0.5,
+                   [](const Counters& growth) { return 2 * growth.late_count < growth.acknowledged_count; });
   run.hold_phase("after", run.get_rate(), seconds / 4);
   run.hold_transition("site returns", std::min(run.get_rate(), 2000.0), 0);
   if (loses_site) run.get_cluster().start_nodes(master_site);
