@@ -42,7 +42,7 @@ The second can starve a checkpoint or the holder of a lock, and needs a privileg
 ## Short rounds
 
 The prototype's rounds of 400 µs cost 7 µs a command on the master and 3 on a follower at 40,000 a second, nearly all of it wake-ups. That is affordable only below the peak, so the interval grows from 400 µs at 50,000 entries
-a second to 1.2 ms at 130,000. The escalation interval is half of it.
+a second to 1.2 ms at 130,000. The escalation interval is half of it. The peak of a small machine or a narrow link is lower, so a queue delay of over 8 ms also selects the long interval.
 
 ## The front end
 

@@ -146,7 +146,6 @@ void Master::update_scheduler(TimePoint now) {
   const uint64_t unapplied_count = replica_.get_installed_index() - applied_index;
   scheduler_.tick(now, unapplied_count, replica_.get_records().get_pending_job_count());
   workers_.set_concurrency(scheduler_.get_concurrency());
-  rounds_.update_interval(applied_index + unapplied_count, now);
   parked_job_count_.store(scheduler_.get_queue().get_parked_job_count(), kRelaxed);
   set_backlog_gauges(scheduler_.get_queue().get_task_count(), unapplied_count);
 }

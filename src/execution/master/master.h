@@ -39,6 +39,11 @@ class Master {
   void record_preparations(std::vector<PreparationReport> reports) { push_input(std::move(reports), 1); }
   // Since `time`, the links to a quorum have been unbroken.
   void set_quorum_connected_at(TimePoint time) { quorum_connected_at_ = time; }
+  // See RoundInterval.
+  void set_round_interval(Duration interval) { rounds_.set_interval(interval); }
+  // How long the last sampled command has waited for its start, or zero if none has started since the last
+  // call.
+  Duration take_queue_delay() { return queue_delay_.exchange(Duration(), std::memory_order_relaxed); }
   void poll();
 
   void add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) { jobs_.add_pending_jobs(jobs); }
@@ -97,6 +102,7 @@ class Master {
   const CrashHistory& crashes_;
   const std::function<int64_t()> get_expiry_time_ms_;
   std::atomic<TimePoint> quorum_connected_at_{};
+  std::atomic<Duration> queue_delay_{};
   std::atomic<bool> is_commit_overdue_ = false;
 
   alignas(storage::kCacheLineBytes) Mailbox<Input> inputs_;

@@ -187,7 +187,10 @@ Master::Action Master::sequence_attempt(Run& run, Attempt& attempt, TaskSchedule
   });
   if (!outcome.is_valid) count_conflict();
   if (action == Action::kInstall && id.number % kSampledTaskInterval == 0) {
-    if (!is_job) queue_phase.observe(queue_time);
+    if (!is_job) {
+      queue_phase.observe(queue_time);
+      queue_delay_.store(queue_time, std::memory_order_relaxed);
+    }
     (is_job ? job_phase : execute_phase).observe(execution_time);
   }
   return action;

@@ -8,12 +8,18 @@ namespace quorate::execution {
 
 // The time between the master's rounds, by the rate of the log. A round costs every node a flush and several
 // wake-ups, and a command waits for about two intervals. So rounds are short while there is CPU time to
-// spare, and grow towards the peak. See journal/cpu-assignment.md. Not thread-safe.
+// spare, and grow towards the peak, or when work queues up at any rate. See journal/cpu-assignment.md. Not
+// thread-safe.
 class RoundInterval {
  public:
   static constexpr Duration kMinInterval = std::chrono::microseconds(400);
   // Less than consensus::kMaxPiggybackDelay, even for an overdue batch.
   static constexpr Duration kMaxInterval = std::chrono::microseconds(1200);
+
+  // Short rounds save nothing beside a longer wait than kMinQueueDelay, and may be its cause.
+  void record_queue_delay(Duration delay, TimePoint now) {
+    if (delay > kMinQueueDelay) queued_until_ = now + kQueueMemory;
+  }
 
   // `index` is the end of the log at `now`. Returns the interval.
   Duration update(Index index, TimePoint now) {
@@ -26,17 +32,21 @@ class RoundInterval {
         std::clamp((rate - kMaxShortRoundRate) / (kMinLongRoundRate - kMaxShortRoundRate), 0.0, 1.0);
     sampled_at_ = now;
     sampled_index_ = index;
+    if (now < queued_until_) return interval_ = kMaxInterval;
     return interval_ =
                kMinInterval + std::chrono::duration_cast<Duration>((kMaxInterval - kMinInterval) * load);
   }
 
  private:
   static constexpr Duration kSampleDuration = std::chrono::milliseconds(20);
+  static constexpr Duration kMinQueueDelay = std::chrono::milliseconds(8);
+  static constexpr Duration kQueueMemory = std::chrono::milliseconds(50);
   // Entries a second.
   static constexpr double kMaxShortRoundRate = 50'000;
   static constexpr double kMinLongRoundRate = 130'000;
 
   TimePoint sampled_at_;
+  TimePoint queued_until_;
   Index sampled_index_;
   Duration interval_ = kMinInterval;
 };

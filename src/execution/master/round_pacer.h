@@ -21,14 +21,10 @@ class RoundPacer {
   // Call after each task, since a busy master's queue is never empty. Another thread then compresses the
   // batch, which takes a fifth as long as its execution.
   void seal_if_overdue(TimePoint now);
-  // Call about every millisecond, on one thread at a time.
-  void update_interval(Index installed_index, TimePoint now) {
-    interval_.store(interval_source_.update(installed_index, now), std::memory_order_relaxed);
-  }
+  void set_interval(Duration interval) { interval_.store(interval, std::memory_order_relaxed); }
 
  private:
   Sequencer& sequencer_;
-  RoundInterval interval_source_;
   std::atomic<Duration> interval_ = RoundInterval::kMinInterval;
   std::atomic<bool> is_ending_round_ = false;
   std::atomic<TimePoint> overdue_batch_time_{};  // The open time of the last batch that `seal_thread_` got.

@@ -17,6 +17,7 @@ void LagMonitor::record_probe(const Probe& probe, TimePoint now) {
   const TimePoint due_at = sent_at + probe_delay_.add_sample(now - sent_at, now);
   if (pending_probes_.size() < kMaxPendingProbeCount)
     pending_probes_.emplace_back(probe.installed_index, due_at);
+  last_probe_wait_ = now - due_at;
   has_new_probe_ = true;
   quorum_lag_ = std::chrono::microseconds(probe.quorum_lag_us);
   quorum_lag_time_ = now;
@@ -25,7 +26,9 @@ void LagMonitor::record_probe(const Probe& probe, TimePoint now) {
 std::optional<Duration> LagMonitor::update_own_lag(Index installed_index, TimePoint now) {
   while (!pending_probes_.empty() && pending_probes_.front().first <= installed_index)
     pending_probes_.pop_front();
-  own_lag_ = pending_probes_.empty() ? Duration() : now - pending_probes_.front().second;
+  // A probe that has waited for the link may arrive after its index, and later batches wait as long.
+  own_lag_ = now - quorum_lag_time_ < kQuorumLagLifetime ? last_probe_wait_ : Duration();
+  if (!pending_probes_.empty()) own_lag_ = std::max(own_lag_, now - pending_probes_.front().second);
   return std::exchange(has_new_probe_, false) ? std::optional(own_lag_) : std::nullopt;
 }
 

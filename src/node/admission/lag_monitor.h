@@ -48,6 +48,7 @@ class LagMonitor {
   DriftingMinimum probe_delay_{kDriftDivisor};  // With the offset between the clocks.
   DriftingMinimum round_trip_{kDriftDivisor};
   std::deque<std::pair<Index, TimePoint>> pending_probes_;
+  Duration last_probe_wait_{};
   bool has_new_probe_ = false;
   Duration own_lag_{};
   absl::flat_hash_map<NodeId, Duration> follower_lags_;

@@ -17,6 +17,8 @@ TEST(LagMonitorTest, OwnLagIsTheAgeOfTheOldestProbeThatIsNotInstalled) {
   const std::optional<Duration> lag = monitor.update_own_lag(Index{15}, kStart + milliseconds(40));
   EXPECT_EQ(std::chrono::round<milliseconds>(lag.value()), milliseconds(30));
   EXPECT_EQ(monitor.update_own_lag(Index{20}, kStart + milliseconds(50)), std::nullopt);
+  EXPECT_EQ(std::chrono::round<milliseconds>(monitor.get_own_lag()), milliseconds(15));
+  monitor.update_own_lag(Index{20}, kStart + std::chrono::seconds(1));
   EXPECT_EQ(monitor.get_own_lag(), Duration());
 }
 

@@ -77,9 +77,19 @@ void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
     send_escalation({.term = target_->term, .preparing_command_ids = std::move(ids)});
 }
 
-void WriteRouter::exchange_lags(const consensus::Core& core, Index installed_index, TimePoint now) {
+void WriteRouter::update_round_interval(Index installed_index, TimePoint now) {
+  execution::Master* master = target_->master == self_ ? find_master_(target_->term) : nullptr;
+  round_interval_source_.record_queue_delay(
+      master != nullptr ? std::max(master->take_queue_delay(), lags_.get_quorum_lag(now))
+                        : tracker_.take_queue_delay(),
+      now);
   round_interval_ = round_interval_source_.update(installed_index, now);
+  if (master != nullptr) master->set_round_interval(round_interval_);
+}
+
+void WriteRouter::exchange_lags(const consensus::Core& core, Index installed_index, TimePoint now) {
   if (!target_) return;
+  update_round_interval(installed_index, now);
   get_admission().set_any_node_refusing(now < refusal_report_expiry_);
   get_admission().set_origin_count(
       std::ranges::count_if(core.get_membership().members, &consensus::Member::is_voter));

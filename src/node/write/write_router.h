@@ -53,6 +53,7 @@ class WriteRouter {
   void push_request(Request request);
   void process_requests();
   void report_quorum_connection(TimePoint now, const consensus::Core& core);
+  void update_round_interval(Index installed_index, TimePoint now);
   void send_message(NodeId peer, const Escalation& escalation);
   void send_escalation(const Escalation& escalation);
   void accept_escalation(const Escalation& escalation);

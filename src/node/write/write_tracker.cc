@@ -188,6 +188,7 @@ void WriteTracker::complete_through(Index commit_index, TimePoint now) {
     if (own.command_number % kSampledWriteInterval == 0) phase.observe(now - request.submitted_at);
     const Duration queue_delay =
         std::max(own.executed_at - request.submitted_at - unshared_delay_, {}) + quorum_lag_;
+    last_queue_delay_ = queue_delay;
     admission_.record_commit(request.priority, {request.submitted_at, now, queue_delay, own.index});
     if (!own.result.statements.empty() && own.result.statements.front().is_repeated.value)
       admission_.record_retry(request.priority);

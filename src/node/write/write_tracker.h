@@ -44,6 +44,9 @@ class WriteTracker {
     quorum_lag_ = quorum_lag;
   }
 
+  // Of the last write that has committed since the previous call, or zero.
+  Duration take_queue_delay() { return std::exchange(last_queue_delay_, {}); }
+
   void record_results(std::vector<execution::OwnResult> results);
   void discard_results_after(Index index);
   // Call soon after record_results, even if `commit_index` has not changed.
@@ -107,6 +110,7 @@ class WriteTracker {
   Admission admission_;
   Duration unshared_delay_{};
   Duration quorum_lag_{};
+  Duration last_queue_delay_{};
   RetryTable retries_;
   uint64_t last_indexed_number_ = 0;
 };
