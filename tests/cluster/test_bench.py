@@ -10,6 +10,7 @@ from typing import Any, Callable
 import pytest
 
 from support.cluster import BINARY, Cluster
+from support.deployment import Deployment
 from support.waiting import wait_until
 
 LIGHT_LOAD = ["--rate", "300", "--seconds", "2"]
@@ -96,6 +97,25 @@ def test_computed_preload_survives_a_failover_and_a_restart(scenario: str, tmp_p
     process = start_bench(report_file, scenario, "--no-emulation", "--layout", "1,1,1",
                           "--memory-limit", "256MiB", "--preload", "computed",
                           "--preload-request-ids", "3000000")
+    answers = read_report(process, report_file)["answers"]
+    assert answers["violations"] == [] and answers["committed_count"] > 0
+
+
+def test_existing_cluster_takes_a_computed_preload(deploy: Callable[..., Deployment], tmp_path: Path) -> None:
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    report_file = tmp_path / "report.json"
+    process = start_bench(report_file, "large", "--config", str(deployment.config_file),
+                          "--preload-request-ids", "3000000")
+    deployment.callback(process.kill)
+    assert process.stdout is not None
+    instruction = next(line for line in process.stdout if "quorate bench-preload" in line)
+    for node in deployment.nodes:
+        deployment.stop_node(node)
+    for node in deployment.nodes:
+        deployment.run_command("bench-preload", "--node", node.name, "--data-dir", node.data_directory,
+                               *instruction.split("DIRECTORY")[1].split())
+        deployment.start_node(node, flags=["--computed-files"])
     answers = read_report(process, report_file)["answers"]
     assert answers["violations"] == [] and answers["committed_count"] > 0
 

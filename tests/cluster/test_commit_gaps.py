@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from support.processes import starve_thread, suspend_thread, suspend_thread_at_file_open
+from support.processes import starve_thread, suspend_thread, suspend_thread_at_file_creation
 from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series
 from support.waiting import wait_until
 
@@ -111,7 +111,7 @@ def test_writes_go_on_while_a_compaction_is_suspended(start_cluster):
     cluster = start_cluster("--layout", "1", "--memory-limit", "512MiB")
     node = cluster.wait_for_master()
     node.query("CREATE TABLE counters AS SELECT 0 AS value")
-    with (suspend_thread_at_file_open(cluster.get_process_id(node), "rocksdb:low") as compaction_stop,
+    with (suspend_thread_at_file_creation(cluster.get_process_id(node), "rocksdb:low") as compaction_stop,
           run_clients(node, make_update(result_bytes=250_000), client_count=8) as writes):
         wait_until(compaction_stop.is_set, "a compaction is suspended")
         for _ in range(12):  # 300 MB, several times the record store's memory.

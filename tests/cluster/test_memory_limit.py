@@ -15,7 +15,7 @@ import psycopg
 import pytest
 
 from support.cluster import Cluster
-from support.processes import get_peak_memory_bytes, has_sanitizer, suspend_thread_at_file_open
+from support.processes import get_peak_memory_bytes, has_sanitizer, suspend_thread_at_file_creation
 from support.protocol import make_query, open_session_socket, read_messages
 from support.sql import expect_sqlstate, make_series, send_commands
 from support.waiting import wait_until
@@ -235,7 +235,7 @@ def test_large_jobs_fail_while_compactions_lag(cluster, argument_mib):
     master.query("CREATE PROCEDURE refuse_blob(contents BLOB) AS $$ SELECT fail('refused') $$")
     with contextlib.ExitStack() as stack:
         for node in cluster.nodes:
-            stack.enter_context(suspend_thread_at_file_open(cluster.get_process_id(node), "rocksdb:low"))
+            stack.enter_context(suspend_thread_at_file_creation(cluster.get_process_id(node), "rocksdb:low"))
         for _ in range(job_count):
             run_request(master, lambda client: client.execute(
                 f"SELECT enqueue('refuse_blob', zeroblob({argument_mib * MIB}))"))

@@ -74,10 +74,11 @@ class Deployment(contextlib.ExitStack):
         self.start_nodes()
         return self.nodes[0]
 
-    def start_node(self, node: Node, binary: Path = BINARY, **options: Any) -> "subprocess.Popen[bytes]":
+    def start_node(self, node: Node, binary: Path = BINARY, flags: Sequence[str] = (),
+                   **options: Any) -> "subprocess.Popen[bytes]":
         """The options go to subprocess.Popen."""
         command = [str(binary), "serve", "--config", str(self.config_file), "--node", node.name,
-                   "--data-dir", str(node.data_directory)]
+                   "--data-dir", str(node.data_directory), *flags]
         with node.log_file.open("a") as log_file:
             process = self.enter_context(subprocess.Popen(command, stderr=log_file, **options))
         self._processes[node.name] = process

@@ -73,11 +73,12 @@ def starve_thread(process_id: int, thread_name: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def suspend_thread_at_file_open(process_id: int, thread_name: str) -> Iterator[threading.Event]:
-    """Stops each thread named thread_name when it next opens a file, and then sets the yielded event.
+def suspend_thread_at_file_creation(process_id: int, thread_name: str) -> Iterator[threading.Event]:
+    """Stops each thread named thread_name when it next creates a file, and then sets the yielded event.
 
     Use this for a thread pool. If an idle thread stops inside pthread_cond_wait, glibc can block the threads
-    that signal the condition variable too.
+    that signal the condition variable too. While RocksDB opens an existing table, it holds a mutex that one
+    in 128 of the other tables shares, so a stop there would sometimes block a flush.
     """
     thread_ids = find_thread_ids(process_id, thread_name)
     attachment_barrier = threading.Barrier(len(thread_ids) + 1, timeout=60)
@@ -91,8 +92,9 @@ def suspend_thread_at_file_open(process_id: int, thread_name: str) -> Iterator[t
         attachment_barrier.wait()
         while not is_resuming.wait(0.001):
             if os.waitpid(thread_id, _WAIT_FOR_THREADS | os.WNOHANG)[0]:
-                call_number = Path(f"/proc/{thread_id}/syscall").read_text().split()[0]
-                if int(call_number) != _OPENAT_NUMBERS[os.uname().machine]:
+                call_number, *arguments = Path(f"/proc/{thread_id}/syscall").read_text().split()
+                is_open = int(call_number) == _OPENAT_NUMBERS[os.uname().machine]
+                if not is_open or not int(arguments[2], 16) & os.O_CREAT:
                     _call_ptrace(_PTRACE_SYSCALL, thread_id)
                 else:
                     has_stopped.set()

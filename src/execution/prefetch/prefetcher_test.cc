@@ -25,8 +25,8 @@ class PrefetcherTest : public testing::Test, public storage::RecordReader {
   void SetUp() override {
     database_.run_all({
         "CREATE TABLE orders (id BIGINT PRIMARY KEY, region TEXT, cents BIGINT, padding TEXT)",
-        "CREATE TABLE lines (region TEXT, code TEXT, padding TEXT, PRIMARY KEY (region, code DESC)) WITHOUT "
-        "ROWID",
+        ("CREATE TABLE lines (region TEXT, code TEXT, padding TEXT, PRIMARY KEY (region, code DESC)) "
+         "WITHOUT ROWID"),
         "CREATE TABLE totals (region TEXT PRIMARY KEY, line_count BIGINT)",
         "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 6000) "
         "INSERT INTO orders SELECT n * 10, 'r' || n % 100, n, printf('%300d', n) FROM numbers",

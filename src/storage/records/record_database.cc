@@ -255,11 +255,13 @@ std::vector<Record> RecordDatabase::scan_records(const Snapshot& snapshot, std::
     append_bitmap_records(key, bitmap, begin, page_end, plain_count + max_count, records);
     return records.size() < plain_count + max_count;
   });
-  std::ranges::inplace_merge(records, records.begin() + static_cast<ptrdiff_t>(plain_count), {},
-                             &Record::key);
-  records.erase(std::ranges::unique(records, {}, &Record::key).begin(), records.end());
-  records.resize(std::min(records.size(), max_count));
-  return records;
+  const auto first = std::make_move_iterator(records.begin());
+  const auto middle = first + static_cast<ptrdiff_t>(plain_count);
+  std::vector<Record> merged;
+  std::set_union(first, middle, middle, std::make_move_iterator(records.end()), std::back_inserter(merged),
+                 [](const Record& left, const Record& right) { return left.key < right.key; });
+  merged.resize(std::min(merged.size(), max_count));
+  return merged;
 }
 
 // Stops when `visitor` returns false, since the next step could pass many tombstones.
