@@ -28,15 +28,15 @@ class PrefetcherTest : public testing::Test, public storage::RecordReader {
         ("CREATE TABLE lines (region TEXT, code TEXT, padding TEXT, PRIMARY KEY (region, code DESC)) "
          "WITHOUT ROWID"),
         "CREATE TABLE totals (region TEXT PRIMARY KEY, line_count BIGINT)",
-        "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 6000) "
-        "INSERT INTO orders SELECT n * 10, 'r' || n % 100, n, printf('%300d', n) FROM numbers",
+        ("WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 6000) "
+         "INSERT INTO orders SELECT n * 10, 'r' || n % 100, n, printf('%300d', n) FROM numbers"),
         "INSERT INTO lines SELECT region, 'c' || id, padding FROM orders",
         "CREATE INDEX orders_by_cents ON orders (cents)",
-        "CREATE PROCEDURE count_lines(region TEXT) AS $$ "
-        "INSERT INTO totals SELECT :region, count(*) FROM lines WHERE region = :region $$",
-        "CREATE PROCEDURE add_line(region TEXT, code TEXT, id BIGINT) AS $$ "
-        "INSERT INTO lines VALUES (:region, :code, printf('%300d', 1)); "
-        "UPDATE orders SET padding = upper(padding) WHERE id = :id $$",
+        ("CREATE PROCEDURE count_lines(region TEXT) AS $$ "
+         "INSERT INTO totals SELECT :region, count(*) FROM lines WHERE region = :region $$"),
+        ("CREATE PROCEDURE add_line(region TEXT, code TEXT, id BIGINT) AS $$ "
+         "INSERT INTO lines VALUES (:region, :code, printf('%300d', 1)); "
+         "UPDATE orders SET padding = upper(padding) WHERE id = :id $$"),
     });
   }
 
