@@ -28,4 +28,10 @@ The clock only selects between two allowed behaviors: the three promised orders 
 A replaced range loses its unused values. With the former minimum of 32, alternating blocks and statements would have exhausted a `SMALLSERIAL` after 2,000 rows.
 So a replacement gets the size of the demand since the last one, and that pattern now gets consecutive keys.
 
+With one client at each of three nodes, 268 rows still used 1,132 values, because a range that followed a replacement grew to 32 at once. It now triples.
+
+## Cost
+
+One client at each of three sites, inserting in blocks with pgbench on a busy machine: 33, 34 and 129 ms a block, against 22, 23 and 86 in e1da65a. That is the third round trip, which a sole client and concurrent blind inserts do not pay.
+
 - Tests: `tests/cluster/test_key_order.py`.

@@ -58,4 +58,8 @@ A block that only runs `UPDATE … SET n = n + 1` already succeeded: the master 
 
 The interface says that a transaction takes only the locks that it asks for, so this lock must not be able to hang or fail a statement. It is dropped after 1 s without a handover.
 
-Not covered: `UPDATE` followed by a `SELECT` of the same row. Locking there would add a round trip to every pgbench transaction, for a conflict that is rare. Use `RETURNING` or `FOR UPDATE`.
+Two more patterns were added to that rule:
+
+- A first query whose condition tests a column that it assigns, as in `SET state = 'paid' WHERE state = 'new'`. Without a lock, every worker saw one row updated, and all but one failed at `COMMIT`. A hot conditional
+  decrement now runs once for each round trip, as in PostgreSQL; before, it had no such bound, and failed only at zero.
+- An increment that a later statement reads back. The lock is taken at that read, which costs a round trip. pgbench does this in every transaction, so a connection remembers the table, and its next block locks at its first query.

@@ -133,6 +133,8 @@ def test_waiter_that_has_read_the_old_value_gets_a_conflict(connection, other, r
 @pytest.mark.parametrize("statements", [
     ["SELECT n + 1 FROM {0} FOR UPDATE", "UPDATE {0} SET n = n + 1"],
     ["UPDATE {0} SET n = n + 1 RETURNING n"],
+    ["UPDATE {0} SET n = n + 1", "SELECT n FROM {0}"],
+    ["SELECT 1", "UPDATE {0} SET n = n + 1", "SELECT n FROM {0}"],
     ["SELECT 1", "INSERT INTO {0} VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = {0}.n + 1 RETURNING n"],
     ["SELECT pg_advisory_xact_lock({1})", "SELECT n + 1 FROM {0}", "UPDATE {0} SET n = n + 1"]])
 def test_clients_at_all_sites_draw_gapless_numbers(cluster, connection, pool, unique_name, key, statements):
@@ -150,6 +152,33 @@ def test_clients_at_all_sites_draw_gapless_numbers(cluster, connection, pool, un
 
     numbers = itertools.chain(*pool.map(draw_numbers, (cluster.nodes * 2)[:8]))
     assert sorted(numbers) == list(range(1, 81))
+
+
+@pytest.mark.parametrize("change, count", [("SET n = 0 WHERE n = 20", 1), ("SET n = n - 1 WHERE n > 0", 20),
+                                           ("SET n = n + 1", 40)])
+def test_blocks_that_only_update_one_row_have_no_conflict(cluster, connection, pool, unique_name, change,
+                                                          count):
+    connection.execute(f"CREATE TABLE {unique_name} AS SELECT 20 AS n")
+
+    def update_row(client):
+        with client.transaction():
+            return client.execute(f"UPDATE {unique_name} {change}").rowcount
+
+    def count_updates(node):
+        with node.connect() as client:
+            return sum(update_row(client) for _ in range(5))
+
+    assert sum(pool.map(count_updates, (cluster.nodes * 2)[:8])) == count
+
+
+def test_implicit_lock_leaves_a_conflict_to_the_commit(connection, other, rows):
+    append = f"UPDATE {rows} SET value = value || '+' WHERE id = 1 RETURNING value"
+    connection.execute(f"BEGIN; SELECT value FROM {rows} WHERE id = 1")
+    with other.transaction():
+        other.execute(append)
+    assert fetch_value(connection, append) == "new+"
+    with expect_sqlstate("40001"):
+        connection.execute("COMMIT")
 
 
 @pytest.mark.parametrize("is_in_block", [True, False])

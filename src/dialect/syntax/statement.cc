@@ -139,19 +139,23 @@ bool calls_writing_function(const TokenCursor& cursor) {
 }
 
 // `set_index` is that of the keyword SET.
-bool reads_assigned_column(const TokenCursor& cursor, uint32_t set_index) {
+void classify_assignments(const TokenCursor& cursor, uint32_t set_index, ParsedStatement& statement) {
   std::set<std::string> assigned_names;
   int depth = 0;
-  for (uint32_t index = set_index + 1; index + 1 < cursor.get_token_count(); ++index) {
+  bool is_in_condition = false;
+  for (uint32_t index = set_index + 1; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
     depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
-    if (depth == 0 && token.is_any({"FROM", "WHERE", "RETURNING"})) break;
+    if (depth == 0 && token.is("RETURNING")) return;
+    is_in_condition |= depth == 0 && token.is_any({"FROM", "WHERE"});
     if (!token.is_identifier() || cursor.get_token(index - 2).is("excluded")) continue;
     std::string name = to_lower(unquote_token(token));
-    if (assigned_names.contains(name)) return true;
-    if (depth == 0 && cursor.get_token(index + 1).is("=")) assigned_names.insert(std::move(name));
+    if (assigned_names.contains(name)) {
+      (is_in_condition ? statement.tests_assigned_column : statement.reads_assigned_column) = true;
+    } else if (depth == 0 && !is_in_condition && cursor.get_token(index + 1).is("=")) {
+      assigned_names.insert(std::move(name));
+    }
   }
-  return false;
 }
 
 void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
@@ -172,8 +176,7 @@ void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
       statement.locking = std::max(statement.locking, Locking::kAdvisory);
     }
   }
-  statement.reads_assigned_column =
-      statement.returns_changed_rows && set_index != 0 && reads_assigned_column(cursor, set_index);
+  if (set_index != 0) classify_assignments(cursor, set_index, statement);
 }
 
 void skip_with_clause(TokenCursor& cursor) {

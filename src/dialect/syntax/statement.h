@@ -144,6 +144,7 @@ struct ParsedStatement {
   bool reads_activity = false;         // Of sessions and locks, as in pg_stat_activity.
   bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
   bool reads_assigned_column = false;  // As in SET total = total + 1.
+  bool tests_assigned_column = false;  // As in SET state = 'paid' WHERE state = 'new'.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

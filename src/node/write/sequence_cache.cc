@@ -21,6 +21,8 @@ constexpr Duration kInterruptCheckInterval = std::chrono::milliseconds(20);
 
 // A bulk insert uses up each block at once and then waits for a commit, so its blocks grow faster.
 int64_t choose_block_size(int64_t previous_size, Duration previous_lifetime, int64_t max_size) {
+  // A replacement was small because others draw too, and they may supersede the next range as well.
+  if (previous_size != 0 && previous_size < kMinBlockSize / 2) return previous_size * 3;
   const int64_t size = previous_lifetime < kBlockLifetime / 8 ? previous_size * 8
                        : previous_lifetime < kBlockLifetime   ? previous_size * 2
                                                               : previous_size / 2;

@@ -195,6 +195,7 @@ void Transaction::end_transaction(bool is_committed) {
   }
   if (state_.has_ddl) ++context_.ddl_count;
   context_.portals.clear();
+  if (is_committed && !state_.updated_rows.empty() && !state_.has_read_back) read_back_table_.clear();
   if (context_.locks.has_locks()) context_.locks.end_transaction(state_.is_lock_fence_applied);
   state_ = {};
 }
@@ -455,7 +456,8 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     if (state_.has_write && has_queries && !state_.is_admitted) {
       ticket = context_.resources.database.admit_block(state_.deferred_settings.priority);
       state_.is_admitted = true;
-      if (!run.locking.empty()) ticket.reset();  // A queue for a lock is no load.
+      // A queue for a lock is no load.
+      if (std::ranges::any_of(run.locking, [](const LockingStatement& statement) { return statement.is_explicit || statement.locks_changed_rows; })) ticket.reset();
     }
     const bool only_acquires_locks = run.only_acquires_locks;
     if (run.locking.empty()) {

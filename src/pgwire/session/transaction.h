@@ -117,6 +117,8 @@ class Transaction {
     Duration execution_time{};  // Of `executed`.
     std::vector<sql::Statement> deferred;
     std::vector<LockingStatement> deferred_locking;
+    std::vector<sql::Lock> updated_rows;  // Whose new values depend on the old, and have not been read back.
+    bool has_read_back = false;
     std::map<size_t, std::shared_ptr<Portal>> deferred_cursors;  // By the index of their query in `deferred`.
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
@@ -158,6 +160,8 @@ class Transaction {
 
   // In transaction_locks.cc.
   void record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed);
+  void choose_implicit_locks(std::string_view text, const sql::ParsedStatement& parsed, LockingStatement& locking);
+  void list_updated_rows(const sql::LockProbe& probe);
   Task<LocalRunResult> run_with_locks(LocalRun run, node::SnapshotRequest request);
   Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking,
                                              node::SnapshotRequest request, const LocalRunResult& earlier);
@@ -169,6 +173,8 @@ class Transaction {
 
   SessionContext& context_;
   State state_;
+  // The table that the connection's blocks read back after they update it, or empty.
+  std::string read_back_table_;
   // Whether the block of the last commit had run statements in earlier round trips.
   bool was_block_interactive_ = false;
   // Whether the last commit failed in a statement of its block, and not as a whole.

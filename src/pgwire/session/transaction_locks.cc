@@ -14,9 +14,16 @@ using sql::StatementKind;
 // doubles it.
 constexpr size_t kExtraCandidateCount = 32;
 
+// A block keeps no more of them.
+constexpr size_t kMaxUpdatedRowCount = 64;
+
+// `word` is in lower case.
+bool contains_word(std::string_view text, std::string_view word) {
+  return !std::ranges::search(text, word, {}, absl::ascii_tolower).empty();
+}
+
 bool may_read_table(const sql::ParsedStatement& parsed, std::string_view text) {
-  return parsed.locking != sql::Locking::kAdvisory ||
-         !std::ranges::search(text, std::string_view("from"), {}, absl::ascii_tolower).empty();
+  return parsed.locking != sql::Locking::kAdvisory || contains_word(text, "from");
 }
 
 // Whether the master could not give a more definite answer than this error of a run that only acquires locks.
@@ -46,20 +53,47 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
   }
   const bool is_writable_block =
       state_.status == TransactionStatus::kInBlock && !state_.is_read_only && !is_read_only_role;
+  const bool is_read = parsed.kind == StatementKind::kRead;
+  const bool is_explicit = parsed.locking != sql::Locking::kNone;
+  LockingStatement locking{.index = state_.deferred.size(),
+                           .is_explicit = is_explicit,
+                           .is_read = is_read,
+                           .reads_activity = parsed.reads_activity && is_read && !is_explicit,
+                           .timeout = context_.settings.get_values().lock_timeout};
+  if (is_writable_block && !locking.reads_activity) choose_implicit_locks(statement.text, parsed, locking);
+  if (is_explicit || locking.locks_changed_rows || locking.lists_changed_rows || !locking.read_back_locks.empty() ||
+      locking.reads_activity || (is_writable_block && parsed.kind == StatementKind::kCall))
+    state_.deferred_locking.push_back(std::move(locking));
+}
+
+// Concurrent updates of a row conflict only if a reply depends on the row's old value. A wrong choice here costs
+// only time or a 40001.
+void Transaction::choose_implicit_locks(std::string_view text, const sql::ParsedStatement& parsed,
+                                        LockingStatement& locking) {
+  if (locking.is_read) {
+    const auto read_rows = std::ranges::partition(
+        state_.updated_rows, [&](const sql::Lock& lock) { return !contains_word(text, lock.key.table); });
+    if (read_rows.empty()) return;
+    read_back_table_ = read_rows.front().key.table;
+    state_.has_read_back = true;
+    locking.read_back_locks.assign(read_rows.begin(), read_rows.end());
+    state_.updated_rows.erase(read_rows.begin(), read_rows.end());
+    return;
+  }
   // The lock of a block's first statement shares the round trip of its snapshot.
   const bool is_first = !state_.has_used_snapshot && state_.deferred_settings.is_empty;
-  const LockingStatement locking{.index = state_.deferred.size(),
-                                 .is_explicit = parsed.locking != sql::Locking::kNone,
-                                 .locks_changed_rows = is_writable_block && parsed.returns_changed_rows &&
-                                                       (is_first || parsed.reads_assigned_column),
-                                 .is_read = parsed.kind == StatementKind::kRead,
-                                 .reads_activity = parsed.reads_activity &&
-                                                   parsed.kind == StatementKind::kRead &&
-                                                   parsed.locking == sql::Locking::kNone,
-                                 .timeout = context_.settings.get_values().lock_timeout};
-  if (locking.is_explicit || locking.locks_changed_rows || locking.reads_activity ||
-      (is_writable_block && parsed.kind == StatementKind::kCall))
-    state_.deferred_locking.push_back(locking);
+  locking.lists_changed_rows = parsed.reads_assigned_column && !parsed.returns_changed_rows && parsed.verb == "UPDATE";
+  const bool expects_read_back = locking.lists_changed_rows && contains_word(text, read_back_table_);
+  locking.locks_changed_rows = is_first
+                                   ? parsed.returns_changed_rows || parsed.tests_assigned_column || expects_read_back
+                                   : parsed.returns_changed_rows && parsed.reads_assigned_column;
+}
+
+void Transaction::list_updated_rows(const sql::LockProbe& probe) {
+  for (const sql::LockProbe::Call& call : probe.get_calls()) {
+    if (call.wait == sql::LockWait::kImplicit && state_.updated_rows.size() < kMaxUpdatedRowCount)
+      state_.updated_rows.push_back(call.lock);
+  }
 }
 
 bool Transaction::has_deferred_locks() const {
@@ -80,7 +114,11 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
       const LockingStatement* entry =
           locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
       single.is_unrepeatable = entry != nullptr && entry->reads_activity;
-      if (entry != nullptr && !entry->reads_activity) {
+      if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows && !entry->is_explicit) {
+        const std::shared_ptr<sql::LockProbe> probe = single.lock_probe = context_.locks.make_probe(/*locks_changed_rows=*/true);
+        part = co_await run_attempt(std::move(single), request);
+        list_updated_rows(*probe);
+      } else if (entry != nullptr && !entry->reads_activity) {
         part = co_await run_locking_statement(std::move(single), *entry, request, total);
       } else {
         if (std::ranges::binary_search(run.cursor_indexes, index)) single.cursor_indexes = {0};
@@ -115,7 +153,12 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
       is_first && request.is_linearizable && (locking.is_explicit || locking.locks_changed_rows);
   const node::SnapshotRequest barrier = request;
   request.is_linearizable &= !needs_read_index;
-  run.lock_probe = locks.make_probe(locking.locks_changed_rows);
+  const auto make_probe = [&] {
+    std::shared_ptr<sql::LockProbe> probe = locks.make_probe(locking.locks_changed_rows);
+    for (const sql::Lock& lock : locking.read_back_locks) probe->lock_changed_row(lock);
+    return probe;
+  };
+  run.lock_probe = make_probe();
   bool has_failed = true;
   const absl::Cleanup end_statement = [&] {
     locks.release_statement_locks(has_failed);
@@ -155,13 +198,22 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
       request.min_commit_index = std::max(request.min_commit_index, acquisition.release_index);
       must_repeat |= !acquisition.has_all_locks && !is_optional;
     }
-    if (must_repeat || !state_.local || request.min_commit_index > state_.snapshot_index) {
-      run.lock_probe = locks.make_probe(locking.locks_changed_rows);
+    if (!must_repeat && state_.local && request.min_commit_index <= state_.snapshot_index) continue;
+    std::shared_ptr<sql::LockProbe> earlier_probe = std::exchange(run.lock_probe, make_probe());
+    try {
       result = co_await repeat_statement(run, locking, request, result, earlier);
+    } catch (const SqlException& exception) {
+      // An implicit lock causes no error, so the block stays on its snapshot.
+      if (is_first || !is_optional || locking.is_explicit ||
+          exception.get_error().sqlstate != sqlstate::kSerializationFailure)
+        throw;
+      run.lock_probe = std::move(earlier_probe);
+      break;
     }
   }
   const std::shared_ptr<sql::LockProbe> probe = std::move(run.lock_probe);
   probe->drop_knowledge();
+  if (locking.lists_changed_rows) list_updated_rows(*probe);
   if (std::vector<sql::Lock> unlocked = locks.apply_calls(*probe); !unlocked.empty())
     co_await locks.confirm_release(std::move(unlocked), barrier, /*is_session_level=*/true);
   has_failed = false;
@@ -197,7 +249,8 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
 // 40001.
 Task<> Transaction::acquire_locks_for_command() {
   skip_unused_cursor_queries();
-  const std::vector<LockingStatement> locking = std::exchange(state_.deferred_locking, {});
+  std::vector<LockingStatement> locking = std::exchange(state_.deferred_locking, {});
+  std::erase_if(locking, std::not_fn(&LockingStatement::is_explicit));
   const auto end = state_.deferred.begin() + static_cast<ptrdiff_t>(locking.back().index) + 1;
   LocalRun run{.user = context_.user,
                .statements = {state_.deferred.begin(), end},
@@ -212,7 +265,6 @@ Task<> Transaction::acquire_locks_for_command() {
     co_return resolve_local_run(std::move(result));  // Throws the error.
   }
   for (const LockingStatement& entry : locking) {
-    if (entry.reads_activity) continue;
     sql::Statement& statement = state_.deferred[entry.index];
     if (entry.index < result.executed_statements.size())
       statement.expectation = std::move(result.executed_statements[entry.index].expectation);
