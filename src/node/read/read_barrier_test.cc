@@ -38,6 +38,27 @@ TEST_F(ReadBarrierTest, LinearizableReadNeedsARequestMadeAfterItArrived) {
   EXPECT_EQ(second, "waiting");
 }
 
+TEST(ReadRequestTest, IsUrgentUnlessAnotherIsOpen) {
+  std::vector<bool> urgencies;
+  ReadBarrier barrier([&](bool is_urgent) { urgencies.push_back(is_urgent); });
+  for (const uint64_t request_id : {1, 2, 3}) {
+    barrier.wait({}, [](auto) {});
+    barrier.start_request(request_id);
+    if (request_id == 2) barrier.finish_requests(request_id, {});
+  }
+  EXPECT_EQ(urgencies, (std::vector{true, false, true}));
+}
+
+TEST(ReadRequestTest, KnownReadIndexNeedsNone) {
+  ReadBarrier barrier([](bool) { ADD_FAILURE(); }, [] { return Index{5}; });
+  barrier.set_first_readable_index(Index{});
+  bool has_passed = false;
+  barrier.wait({}, [&](const std::optional<Error>& error) { has_passed = !error; });
+  EXPECT_FALSE(has_passed);
+  barrier.set_applied_index({5});
+  EXPECT_TRUE(has_passed);
+}
+
 TEST_F(ReadBarrierTest, SessionReadWaitsForItsIndexThenIsRefused) {
   EXPECT_EQ(start_read({false, {10}}), "passed");
   const std::string& read = start_read({false, {11}});

@@ -24,6 +24,19 @@ class TransactionTest : public testing::Test, protected TestClient {
   }
 };
 
+TEST_F(TransactionTest, BlockAwaitsOneReadIndex) {
+  const auto count_read_indexes = [&] {
+    return std::ranges::count_if(database.snapshots, [](const auto& snapshot) { return snapshot.request.is_linearizable; });
+  };
+  for (const char* text : {"BEGIN", "SET LOCAL quorate.request_id = 'r'", "SAVEPOINT s"}) query(text);
+  EXPECT_EQ(count_read_indexes(), 0);
+  for (const char* text : {"DELETE FROM a", "SELECT 1", "RELEASE s", "COMMIT"}) query(text);
+  EXPECT_EQ(finish_last_write(), "C(COMMIT) Z(I)");
+  EXPECT_EQ(count_read_indexes(), 1);
+  EXPECT_EQ(database.writes.size(), 1);
+  EXPECT_TRUE(database.writes.back().request.load.is_admitted_block);
+}
+
 TEST_F(TransactionTest, StatementsBeforeOneSyncAreOneCommand) {
   EXPECT_EQ(send(make_statement("DELETE FROM a") + make_statement("SELECT 1") + kFlush + kSync), "");
   EXPECT_THAT(list_submitted_texts(), ElementsAre("DELETE FROM a", "SELECT 1"));
