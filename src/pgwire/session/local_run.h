@@ -11,7 +11,7 @@ struct LockingStatement {
   size_t index = 0;
   bool is_explicit = false;  // Its text asks for them.
   bool locks_changed_rows = false;
-  bool lists_changed_rows = false;  // For a later statement that reads them back.
+  bool lists_changed_rows = false;         // For a later statement that reads them back.
   std::vector<sql::Lock> read_back_locks;  // Of such rows. They are implicit.
   bool is_read = false;
   bool reads_activity = false;

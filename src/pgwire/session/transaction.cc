@@ -457,7 +457,10 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
       ticket = context_.resources.database.admit_block(state_.deferred_settings.priority);
       state_.is_admitted = true;
       // A queue for a lock is no load.
-      if (std::ranges::any_of(run.locking, [](const LockingStatement& statement) { return statement.is_explicit || statement.locks_changed_rows; })) ticket.reset();
+      if (std::ranges::any_of(run.locking, [](const LockingStatement& statement) {
+            return statement.is_explicit || statement.locks_changed_rows;
+          }))
+        ticket.reset();
     }
     const bool only_acquires_locks = run.only_acquires_locks;
     if (run.locking.empty()) {

@@ -160,7 +160,8 @@ class Transaction {
 
   // In transaction_locks.cc.
   void record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed);
-  void choose_implicit_locks(std::string_view text, const sql::ParsedStatement& parsed, LockingStatement& locking);
+  void choose_implicit_locks(std::string_view text, const sql::ParsedStatement& parsed,
+                             LockingStatement& locking);
   void list_updated_rows(const sql::LockProbe& probe);
   Task<LocalRunResult> run_with_locks(LocalRun run, node::SnapshotRequest request);
   Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking,

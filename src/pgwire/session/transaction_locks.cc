@@ -61,13 +61,14 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
                            .reads_activity = parsed.reads_activity && is_read && !is_explicit,
                            .timeout = context_.settings.get_values().lock_timeout};
   if (is_writable_block && !locking.reads_activity) choose_implicit_locks(statement.text, parsed, locking);
-  if (is_explicit || locking.locks_changed_rows || locking.lists_changed_rows || !locking.read_back_locks.empty() ||
-      locking.reads_activity || (is_writable_block && parsed.kind == StatementKind::kCall))
+  if (is_explicit || locking.locks_changed_rows || locking.lists_changed_rows ||
+      !locking.read_back_locks.empty() || locking.reads_activity ||
+      (is_writable_block && parsed.kind == StatementKind::kCall))
     state_.deferred_locking.push_back(std::move(locking));
 }
 
-// Concurrent updates of a row conflict only if a reply depends on the row's old value. A wrong choice here costs
-// only time or a 40001.
+// Concurrent updates of a row conflict only if a reply depends on the row's old value. A wrong choice here
+// costs only time or a 40001.
 void Transaction::choose_implicit_locks(std::string_view text, const sql::ParsedStatement& parsed,
                                         LockingStatement& locking) {
   if (locking.is_read) {
@@ -82,11 +83,12 @@ void Transaction::choose_implicit_locks(std::string_view text, const sql::Parsed
   }
   // The lock of a block's first statement shares the round trip of its snapshot.
   const bool is_first = !state_.has_used_snapshot && state_.deferred_settings.is_empty;
-  locking.lists_changed_rows = parsed.reads_assigned_column && !parsed.returns_changed_rows && parsed.verb == "UPDATE";
+  locking.lists_changed_rows =
+      parsed.reads_assigned_column && !parsed.returns_changed_rows && parsed.verb == "UPDATE";
   const bool expects_read_back = locking.lists_changed_rows && contains_word(text, read_back_table_);
-  locking.locks_changed_rows = is_first
-                                   ? parsed.returns_changed_rows || parsed.tests_assigned_column || expects_read_back
-                                   : parsed.returns_changed_rows && parsed.reads_assigned_column;
+  locking.locks_changed_rows =
+      is_first ? parsed.returns_changed_rows || parsed.tests_assigned_column || expects_read_back
+               : parsed.returns_changed_rows && parsed.reads_assigned_column;
 }
 
 void Transaction::list_updated_rows(const sql::LockProbe& probe) {
@@ -114,8 +116,10 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
       const LockingStatement* entry =
           locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
       single.is_unrepeatable = entry != nullptr && entry->reads_activity;
-      if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows && !entry->is_explicit) {
-        const std::shared_ptr<sql::LockProbe> probe = single.lock_probe = context_.locks.make_probe(/*locks_changed_rows=*/true);
+      if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows &&
+          !entry->is_explicit) {
+        const std::shared_ptr<sql::LockProbe> probe = single.lock_probe =
+            context_.locks.make_probe(/*locks_changed_rows=*/true);
         part = co_await run_attempt(std::move(single), request);
         list_updated_rows(*probe);
       } else if (entry != nullptr && !entry->reads_activity) {

@@ -26,7 +26,8 @@ class TransactionTest : public testing::Test, protected TestClient {
 
 TEST_F(TransactionTest, BlockAwaitsOneReadIndex) {
   const auto count_read_indexes = [&] {
-    return std::ranges::count_if(database.snapshots, [](const auto& snapshot) { return snapshot.request.is_linearizable; });
+    return std::ranges::count_if(database.snapshots,
+                                 [](const auto& snapshot) { return snapshot.request.is_linearizable; });
   };
   for (const char* text : {"BEGIN", "SET LOCAL quorate.request_id = 'r'", "SAVEPOINT s"}) query(text);
   EXPECT_EQ(count_read_indexes(), 0);
