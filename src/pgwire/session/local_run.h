@@ -11,6 +11,8 @@ struct LockingStatement {
   size_t index = 0;
   bool is_explicit = false;  // Its text asks for them.
   bool locks_changed_rows = false;
+  bool lists_changed_rows = false;         // For a later statement that reads them back.
+  std::vector<sql::Lock> read_back_locks;  // Of such rows. They are implicit.
   bool is_read = false;
   bool reads_activity = false;
   std::chrono::milliseconds timeout{0};  // lock_timeout
@@ -41,6 +43,7 @@ struct LocalRunResult {
   std::vector<sql::Statement> executed_statements;
   std::vector<sql::Statement> sequence_updates;  // For all of the transaction's calls of setval so far.
   bool has_attempted_write = false;              // In any statement of the transaction so far.
+  bool has_run_attempted_write = false;
   std::vector<std::pair<size_t, Error>> cursor_errors;  // With their elements of LocalRun::cursor_indexes.
   Duration execution_time{};
   // With LocalRun::can_escalate: all statements if needs_escalation holds. The rest is then void.
