@@ -10,5 +10,6 @@ Fixed. The upgrades by 2843095 and e1da65a have it.
 - Fix: A restored definition keeps the rules under which the lost text made no difference. Integer arithmetic has 64 bits, a `CHAR` column is not padded, `||` takes `JSONB` as text, and a constant among
   alternative values gets their largest scale. If a new translation would still change a stored generated value that the old text gives, the column keeps the old text, and the log names it.
 - Cost: A definition that had no cast also keeps these rules, and so its answers under 279b3df. An index keeps the constant without zeros, since `coalesce(amount, 0)` is the more common conflict target.
+  So a statement whose conflict target finds no index is compiled once more without those zeros.
 - Not changed: A generated value that differs because a function has been corrected, as `lower('É')` has, is still recomputed. Otherwise `login = lower($1)` would miss its row.
 - Test: `tests/upgrade/test_erased_casts.py` compares 15 queries with the answers that 279b3df recorded.

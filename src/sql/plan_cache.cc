@@ -4,6 +4,7 @@
 
 #include "base/memory/memory_shares.h"
 #include "dialect/memory_size.h"
+#include "sql/writes/conflict_target.h"
 #include "sqlite/memory_budget.h"
 
 namespace quorate::sql {
@@ -42,6 +43,18 @@ CompiledStatement& compile_and_charge(std::optional<CompiledStatement>& compiled
   compiled.emplace(context, text, std::move(verb), std::move(translation));
   charge.add_bytes(translation_bytes + std::max<int64_t>(MemoryBudget::get_used_bytes() - earlier_bytes, 0));
   return *compiled;
+}
+
+// Calls `compile` with `text`, and once more if another spelling of a conflict target may find its index.
+template <typename Compile>
+CompiledStatement& compile_any_spelling(std::string_view text, const Compile& compile) {
+  try {
+    return compile(text);
+  } catch (const SqlException& exception) {
+    const std::optional<std::string> respelled = respell_conflict_targets(text, exception.get_error());
+    if (!respelled) throw;
+    return compile(*respelled);
+  }
 }
 
 bool may_use_template(const StatementPlan& plan) {
@@ -86,10 +99,12 @@ CompiledStatement& StatementPlan::compile(TransactionContext& context) {
     charge_.add_bytes(get_capacity_bytes(literals_) + count_content_bytes(literals_));
   }
   if (template_ != nullptr) return *template_->compiled_;
-  return compile_and_charge(
-      compiled_, charge_, context, text_, parsed_.verb,
-      translate_statement(text_, parsed_, context.schema, declared_types_,
-                          context.inputs.is_import() ? Typing::kLoose : Typing::kStrict));
+  return compile_any_spelling(text_, [&](std::string_view text) -> CompiledStatement& {
+    return compile_and_charge(
+        compiled_, charge_, context, text, parsed_.verb,
+        translate_statement(text, parsed_, context.schema, declared_types_,
+                            context.inputs.is_import() ? Typing::kLoose : Typing::kStrict));
+  });
 }
 
 TemplateCache::TemplateCache(size_t& cache_bytes) : cache_bytes_(cache_bytes), plans_(kTemplateCapacity) {}
@@ -134,10 +149,11 @@ ProcedurePlan::ProcedurePlan(ProcedureDetails details, size_t* cache_bytes)
 
 CompiledStatement& ProcedurePlan::compile_statement(TransactionContext& context, size_t index) {
   if (statements_[index]) return *statements_[index];
-  const std::string& text = details_.statements[index];
   try {
-    return compile_and_charge(statements_[index], charge_, context, text, parse_statement(text).verb,
-                              translate_procedure_statement(text, details_, context.schema));
+    return compile_any_spelling(details_.statements[index], [&](std::string_view text) -> CompiledStatement& {
+      return compile_and_charge(statements_[index], charge_, context, text, parse_statement(text).verb,
+                                translate_procedure_statement(text, details_, context.schema));
+    });
   } catch (const SqlException& exception) {
     // A client would look for the position in its own statement.
     Error error = exception.get_error();
