@@ -19,6 +19,11 @@ stays in unused bytes. A transaction that never used its freelist lists nothing.
 
 Digests do not compress, so the page hash is folded into the last four bytes of the existing eight. A hash for each batch would have been as cheap, but could not name the command to drop.
 
+## Cost
+
+A profile of `bench burst` on three nodes, at 3,000 commands a second on a busy machine, had 41,100 samples in the nodes. At most 410 were in the page hash and the allocator: 1.0%,
+or 1.7 µs a command on each node. That includes the other uses of xxHash in the executing threads.
+
 ## Holds
 
 A follower can install a page's reuse before its own collector has released that page, and a former master has free numbers in its threads' caches. Special cases for each

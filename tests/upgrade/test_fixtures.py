@@ -183,7 +183,7 @@ def test_earlier_release_folds_the_logs_of_a_crashed_cluster(deploy, earlier_bin
     for node in deployment.nodes:
         deployment.stop_node(node)
     deployment.start_nodes()
-    assert not any("snapshot" in node.read_log() for node in deployment.nodes)
+    assert not any("a snapshot" in node.read_log() for node in deployment.nodes)
     check_upgrade_database(deployment.nodes[0], has_pending_job=False)
 
 

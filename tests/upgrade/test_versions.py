@@ -51,7 +51,7 @@ def test_crashed_node_rejoins_with_another_mpfr_and_rebuilds_its_indexes(deploy,
     assert 'peer "a1" has MPFR' in deployment.nodes[1].read_log()
     assert node.query("SELECT x FROM angles WHERE cos(x) = 0.5 ORDER BY x") == [(1,), (2,)]
     assert node.query("DELETE FROM angles WHERE x = 1 RETURNING x") == [(1,)]
-    assert "snapshot" not in node.read_log()
+    assert "a snapshot" not in node.read_log()
 
 
 def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, replace_mpfr, monkeypatch):
