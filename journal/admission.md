@@ -250,3 +250,14 @@ The test with paused followers still fails: they stop for 43% of the time, and w
 A node that only paused held a queue of 45 ms in the model, and left the refusing ones a sixth of its rate. So the probes also tell whether any voter refuses, and the others then allow only a short queue.
 
 **The cost of a refusal** in the session, by `session_benchmark`: 6,100 instructions at the Bind, against 11,900 for a write that is decoded and answered. The encoding and the hand-off to the connection's mailbox no longer come on top of that.
+
+**Against the window on a narrow link.** `retry-storm --layout 1,1,1 --rate 5000 --seconds 8 --bandwidth-mbit 12 --connections 1200` on a busy machine, where the link is the bottleneck for both. Goodput in the two halves of each run:
+
+| variant | runs |
+| --- | --- |
+| e1da65a, alternating with the next row | 4,627 and 4,287; 4,744 and 4,704; 4,810 and 4,942 |
+| queue delay | 4,342 and 3,737; 4,287 and 4,001; 4,574 and 4,425 |
+| e1da65a, beside the next row | 4,898 and 4,927; 4,976 and 4,891 |
+| **and a probe's own wait counts as lag, and a queue lengthens the rounds** (not measured apart) | 5,140 and 4,927; 5,103 and 4,556 |
+
+So the two are equal there. The new design stays for its backpressure and its behavior in stalls.

@@ -122,15 +122,15 @@ class Assignment {
     Seconds cpu_time{};
   };
 
-  // The reserved CPUs are the last ones, since devices tend to interrupt the first. The workers without one
-  // stand in for blocked ones, so they may run anywhere. A failure leaves the old mask, which is harmless.
+  // The reserved CPUs are the last ones, since devices tend to interrupt the first. Workers past the
+  // pool's concurrency stand in for blocked ones, so they may run anywhere. A failure leaves the old mask, which is harmless.
   void apply_mask(pid_t thread_id) const {
     std::span<const int> numbers = cpu_numbers_;
-    if (const auto worker = workers_.find(thread_id); worker == workers_.end()) {
-      numbers = numbers.first(numbers.size() - reserved_count_);
-    } else if (worker->second.index < reserved_count_) {
+    const auto worker = workers_.find(thread_id);
+    const bool is_worker = worker != workers_.end();
+    if (is_worker && worker->second.index < reserved_count_) {
       numbers = numbers.last(worker->second.index + 1).first(1);
-    } else if (worker->second.index < get_worker_count(numbers.size())) {
+    } else if (!is_worker || worker->second.index < get_worker_count(numbers.size())) {
       numbers = numbers.first(numbers.size() - reserved_count_);
     }
     cpu_set_t cpus{};
