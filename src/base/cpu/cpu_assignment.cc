@@ -123,7 +123,8 @@ class Assignment {
   };
 
   // The reserved CPUs are the last ones, since devices tend to interrupt the first. Workers past the
-  // pool's concurrency stand in for blocked ones, so they may run anywhere. A failure leaves the old mask, which is harmless.
+  // pool's concurrency stand in for blocked ones, so they may run anywhere. A failure leaves the old mask,
+  // which is harmless.
   void apply_mask(pid_t thread_id) const {
     std::span<const int> numbers = cpu_numbers_;
     const auto worker = workers_.find(thread_id);
