@@ -67,8 +67,8 @@ struct Context {
   Incarnation incarnation;
   uint64_t incarnation_list_version = 0;  // Counts the changes to `durable.incarnations`.
   bool is_recovered = false;              // Until then this node counts toward no quorum.
-  // Recovery has ended by trusting the disks, and no read index has arrived since. This node's own disk then makes its
-  // votes safe, but a reply may have come from an old copy, so its log may lack earlier commits.
+  // Recovery has ended by trusting the disks, and no read index has arrived since. This node's own disk then
+  // makes its votes safe, but a reply may have come from an old copy, so its log may lack earlier commits.
   bool needs_read_index = false;
   TimePoint operator_trust_end;
   bool is_healthy = true;

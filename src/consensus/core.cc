@@ -82,7 +82,8 @@ struct Core::Components {
 void Core::Components::receive_message(NodeId from, Message message) {
   if (!identity.admit_message(from, message)) return;
   // A delayed message says nothing about the history of the run that has replaced its sender.
-  const bool is_replaced = message.incarnation < context.get_incarnation(from) && peers.find_status(from) != nullptr;
+  const bool is_replaced =
+      message.incarnation < context.get_incarnation(from) && peers.find_status(from) != nullptr;
   if (!is_replaced && !history_guard.admit_message(from, message)) {
     if (history_guard.must_yield() && !context.conflicting_commit) exclude_self();
     return dispatch_other_history(from, message);
@@ -181,7 +182,8 @@ void Core::Components::dispatch_current_term(NodeId from, Message& message) {
             get_follower().on_append(std::move(append));
           },
           [&](SharedVotes& votes) {
-            // Such a vote may be for a commit of another history, where the master's log has a batch of this term.
+            // Such a vote may be for a commit of another history, where the master's log has a batch of this
+            // term.
             std::erase_if(votes.votes, [&](const Vote& vote) {
               return vote.index <= message.committed.index && message.committed.term < message.term;
             });
@@ -233,7 +235,8 @@ std::optional<std::string> Core::Components::force_quorum(const ForceQuorum& act
   if (context.conflicting_commit) return describe_conflict();
   if (context.has_heard_master_within(kMasterSilenceTimeout))
     return "it has heard from a master within the last second";
-  if (is_provisional(context.durable.cluster_id) || log.get_end() == LogPosition() || latest.membership.find_member(context.self) == nullptr)
+  if (is_provisional(context.durable.cluster_id) || log.get_end() == LogPosition() ||
+      latest.membership.find_member(context.self) == nullptr)
     return "its log does not show it as a member of a cluster that has formed";
   if (has_requested_snapshot || log.get_refusal() || log.is_closed())
     return "it waits for a snapshot, cannot execute its log or is stopping; restart it, or stop it to use "
@@ -515,8 +518,7 @@ ClusterId Core::get_cluster_id() const {
 bool Core::can_serve_reads() const {
   const Context& context = components_->context;
   const LocalLog& log = context.log;
-  return get_role() != Role::kRecovering && !log.has_diverged() &&
-         !context.needs_read_index &&
+  return get_role() != Role::kRecovering && !log.has_diverged() && !context.needs_read_index &&
          context.get_quorum().find_member(context.self) != nullptr &&
          std::min(log.get_commit_index(), log.get_voted_index()) >=
              components_->recovery.get_peer_commit_index();

@@ -23,7 +23,8 @@ void Election::on_vote_request(NodeId from, Incarnation incarnation, const VoteR
   if (!context_.is_recovered) return;
   const bool is_granted = request.is_pre_vote ? decide_pre_vote(from, request) : decide_vote(from, request);
   if (is_granted) {
-    context_.send_message(from, VoteGrant{request.is_pre_vote, incarnation, context_.durable.incarnations, context_.needs_read_index});
+    context_.send_message(from, VoteGrant{request.is_pre_vote, incarnation, context_.durable.incarnations,
+                                          context_.needs_read_index});
   }
 }
 
@@ -147,7 +148,8 @@ void Election::start_phase(Phase phase) {
   dropped_.reset();
   const bool needs_resumption = std::exchange(needs_resumption_, false) || context_.needs_read_index;
   if (phase == Phase::kVote) {
-    // The current term, and this log's last, may have come from another history since the recovery skipped terms.
+    // The current term, and this log's last, may have come from another history since the recovery skipped
+    // terms.
     const Term term = context_.durable.term;
     const bool must_skip = needs_resumption || term > context_.log.get_end().term + kTrustTermGap / 2;
     context_.enter_term(term + 1 + (must_skip ? context_.draw_term_skip() : 0));

@@ -56,7 +56,7 @@ class Election {
   uint64_t campaign_cost_us_ = 0;         // Fixed for a phase, so that all voters order candidates alike.
   std::map<NodeId, Incarnation> grants_;  // A grant is void once its voter has restarted.
   TimePoint yield_end_;
-  std::set<NodeId> yielded_to_;  // Once to each between resets, so that yielding cannot starve this node.
+  std::set<NodeId> yielded_to_;    // Once to each between resets, so that yielding cannot starve this node.
   bool needs_resumption_ = false;  // According to a grant of the current pre-vote.
   bool was_handed_over_ = false;
   std::optional<Refusal> dropped_;

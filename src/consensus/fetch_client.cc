@@ -115,7 +115,8 @@ std::optional<NodeId> FetchClient::choose_committed_source() const {
     const bool is_local = peers_.is_in_own_site(id);
     if (!peers_.find_status(id)->is_following || !(is_voter || (is_local && id < context_.self))) continue;
     const Duration switch_cost = source_ && source_->id == id ? Duration() : kSourceSwitchCost;
-    const uint64_t order = is_local ? id.value ^ context_.self.value : (*peers_.get_round_trip(id) + switch_cost).count();
+    const uint64_t order =
+        is_local ? id.value ^ context_.self.value : (*peers_.get_round_trip(id) + switch_cost).count();
     const bool is_stalled = !peers_.find_status(id)->can_vote || !peers_.find_status(id)->is_state_intact ||
                             peers_.is_reply_overdue(id);
     const auto is_behind = [&](Index index) {

@@ -125,17 +125,19 @@ bool Master::is_active(NodeId id) const {
   return id == context_.self || (follower != nullptr && follower->is_active(context_.now));
 }
 
-// No follower has this master's log then, so none can take over. They can elect one if they are a quorum by themselves.
+// No follower has this master's log then, so none can take over. They can elect one if they are a quorum by
+// themselves.
 bool Master::is_delivery_stalled() const {
   if (context_.now - sample_time_ < kDeliveryTimeout) return false;
   const Quorum& quorum = context_.get_quorum();
   // A relay receives for its site.
   const auto is_supplied = [&](NodeId id) {
-    return id == context_.self || std::ranges::any_of(replicator_.get_followers(), [&](const Progress& follower) {
-      const Progress& receiver = *replicator_.find_follower(id);
-      return (follower.id == id || (receiver.relayed && receiver.relayed->relay == follower.id)) &&
-             context_.now - follower.delivery_time < kDeliveryTimeout;
-    });
+    return id == context_.self ||
+           std::ranges::any_of(replicator_.get_followers(), [&](const Progress& follower) {
+             const Progress& receiver = *replicator_.find_follower(id);
+             return (follower.id == id || (receiver.relayed && receiver.relayed->relay == follower.id)) &&
+                    context_.now - follower.delivery_time < kDeliveryTimeout;
+           });
   };
   return !quorum.is_reached(is_supplied) &&
          quorum.is_reached([&](NodeId id) { return id != context_.self && is_active(id); });

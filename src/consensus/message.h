@@ -104,7 +104,8 @@ struct VoteGrant {
   bool is_pre_vote = false;
   Incarnation candidate;
   std::vector<NodeIncarnation> incarnations;
-  bool needs_resumption = false;  // The sender has Context::needs_read_index, so the next term must follow a skip.
+  bool needs_resumption =
+      false;  // The sender has Context::needs_read_index, so the next term must follow a skip.
 };
 
 // The master has stepped down. `successor`, unless it is 0, starts an election at once.

@@ -60,9 +60,11 @@ std::optional<NodeId> Placement::propose_move() {
     return std::nullopt;
   }
   if (!misplaced_since_) misplaced_since_ = now;
-  // A slow disk has been observed for kSlowDiskPeriod already, and keeps its penalty, so the mastership cannot return.
-  const bool is_urgent = !has_proposed_move_ && context_.log_health.is_slow() &&
-                         std::chrono::microseconds(*peers_.get_placement_cost_us(*successor)) < kSlowDiskPenalty;
+  // A slow disk has been observed for kSlowDiskPeriod already, and keeps its penalty, so the mastership
+  // cannot return.
+  const bool is_urgent =
+      !has_proposed_move_ && context_.log_health.is_slow() &&
+      std::chrono::microseconds(*peers_.get_placement_cost_us(*successor)) < kSlowDiskPenalty;
   if (!is_urgent && (now - *misplaced_since_ < kPlacementHoldPeriod || now < quiet_end_)) return std::nullopt;
   has_proposed_move_ = true;
   quiet_end_ = now + kPlacementCooldown;

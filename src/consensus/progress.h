@@ -34,7 +34,8 @@ struct Progress {
   Index next_index;
   Index received_index;
   TimePoint receipt_time;  // When received_index last rose, or a part of a large batch arrived.
-  TimePoint delivery_time;  // When it last got any part of a batch, or had a batch to execute or none to expect.
+  TimePoint
+      delivery_time;  // When it last got any part of a batch, or had a batch to execute or none to expect.
   Index announced_commit_index;
   Index announced_site_index;                // See Replicator::get_site_commit_index.
   std::optional<ReadIndexReply> read_reply;  // Waits for the next append.

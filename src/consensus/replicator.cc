@@ -38,7 +38,7 @@ Progress Replicator::make_progress(const Member& member) {
                     .site = member.config.site,
                     .is_in_own_site = member.config.site == peers_.get_own_site(),
                     .incarnation = context_.get_incarnation(member.id),
- .delivery_time = context_.now};
+                    .delivery_time = context_.now};
   start_probe(follower);
   return follower;
 }
@@ -80,7 +80,8 @@ void Replicator::on_acknowledgement(NodeId from, Acknowledgement acknowledgement
 
   follower->acknowledgement_time = now;
   if (acknowledgement.received_index > follower->acknowledgement.received_index ||
-      acknowledgement.received_index > acknowledgement.voted_index || acknowledgement.received_index == end_index)
+      acknowledgement.received_index > acknowledgement.voted_index ||
+      acknowledgement.received_index == end_index)
     follower->delivery_time = now;
   if (acknowledgement.is_recovered) {
     follower->confirmed_round = std::max(follower->confirmed_round, acknowledgement.round);
@@ -127,7 +128,8 @@ void Replicator::on_peer_connected(NodeId peer) {
 
 // Otherwise a batch on a slow link would look lost, and its further copies would delay all later batches.
 void Replicator::on_transfer_progress(NodeId peer) {
-  if (Progress* follower = find_mutable_follower(peer)) follower->receipt_time = follower->delivery_time = context_.now;
+  if (Progress* follower = find_mutable_follower(peer))
+    follower->receipt_time = follower->delivery_time = context_.now;
 }
 
 void Replicator::start_probe(Progress& follower) {

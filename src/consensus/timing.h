@@ -60,8 +60,8 @@ constexpr Duration kHandoverTimeout = 500ms;
 constexpr Duration kInheritedLogTimeout = 500ms;  // For a new master to execute the batches of earlier terms.
 constexpr Duration kPlacementHoldPeriod = 750ms;  // A successor must stay better placed this long.
 constexpr Duration kPlacementCooldown = 10s;      // After a handover.
-// A master resigns if its batches have not reached a quorum for this long, although that answers heartbeats. It
-// then seeks no mastership for kPlacementCooldown.
+// A master resigns if its batches have not reached a quorum for this long, although that answers heartbeats.
+// It then seeks no mastership for kPlacementCooldown.
 constexpr Duration kDeliveryTimeout = 5s;
 
 // Slow disks.

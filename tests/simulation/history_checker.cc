@@ -5,7 +5,8 @@
 
 namespace quorate::simulation {
 
-void HistoryChecker::on_commit(const std::string& node_name, LogPosition previous, const Batch& batch, Term node_term) {
+void HistoryChecker::on_commit(const std::string& node_name, LogPosition previous, const Batch& batch,
+                               Term node_term) {
   const auto [entry, is_new] =
       commits_.try_emplace({batch.last_index, batch.term}, Commit{previous, batch.payload, node_term});
   if (is_new) {

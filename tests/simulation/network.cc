@@ -53,7 +53,8 @@ void Network::transmit_packet(NodeId from, NodeId to, Link& link, Packet packet)
     if (packet.is_replication) {
       const TimePoint start = std::max(link.idle_time, time);
       time = reserve_bandwidth(site_links_[{from_site, destination.site}], link, byte_count);
-      for (TimePoint step = start + kProgressInterval; step < time && !packet.message.attachments.empty(); step += kProgressInterval)
+      for (TimePoint step = start + kProgressInterval; step < time && !packet.message.attachments.empty();
+           step += kProgressInterval)
         scheduler_.schedule_at(step, [this, from, to] { endpoints_.at(from).on_progress(to); });
     }
   }

@@ -56,11 +56,14 @@ Node::Node(Environment& environment, NodeConfig config)
       disk_(std::make_unique<SimulatedFileSystem>(scheduler_.draw_bits())) {
   environment.nodes[id_] = this;
   environment.checker.add_node(*this);
-  environment.network.add_node(id_, config_.site, [this](NodeId from, EncodedMessage message) {
-    run_input([from, message = std::move(message)](Core& core) {
-      core.step(from, consensus::decode_message(message.bytes, message.attachments));
-    });
-  }, [this](NodeId to) { run_input([to](Core& core) { core.on_transfer_progress(to); }); });
+  environment.network.add_node(
+      id_, config_.site,
+      [this](NodeId from, EncodedMessage message) {
+        run_input([from, message = std::move(message)](Core& core) {
+          core.step(from, consensus::decode_message(message.bytes, message.attachments));
+        });
+      },
+      [this](NodeId to) { run_input([to](Core& core) { core.on_transfer_progress(to); }); });
 }
 
 Node::~Node() = default;
