@@ -24,6 +24,7 @@ At the end, nodes of another history must have an alarm, and the latest history 
 | before, rollbacks aimed at the site that links two quorums | 1,200 | 129 | 24 | 15 | 13 |
 | resumptions in the log | 1,200 | 128 | 0 | 0 | 29 |
 | and replies from the other history count | 3,000 | 332 | 0 | 0 | 1 |
+| all fixes below, with `trust-disk` and `force-quorum` among the faults | 15,000 | 3,706 | 0 | 0 | 0 |
 
 Seeds 730 and 1596 of the first row are the two reported forms. The second row counts one run in which the checker was wrong: a resumption was still under way.
 
@@ -54,6 +55,7 @@ Longer runs found five more, each about once in 10,000 seeds:
 | Replies of the abandoned history counted toward the quorum that trusts its disks, which could then not commit. | They count only toward a confirmed recovery. |
 
 One run failed because the checker was too strict: an old copy dropped an uncommitted tail that a resumption had later committed without it. The voters of that resumption keep it.
+Three more had the alarm on the other side because a node had chosen a history, or an operator's trust took effect, just as the faults ended. The checker now waits for the first, and exempts the second.
 
 ## Rejected
 
