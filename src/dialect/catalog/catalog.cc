@@ -1,165 +1,234 @@
 #include "dialect/catalog/catalog.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include "dialect/catalog/catalog_model.h"
+#include "dialect/catalog/definition_text.h"
 #include "dialect/catalog/sequences.h"
-#include "dialect/syntax/ascii.h"
+#include "dialect/catalog/source_text.h"
+#include "dialect/resolve/view_summary.h"
 
 namespace quorate::sql {
 namespace {
 
-// PostgreSQL's OIDs.
-constexpr int64_t kOwnerOid = 10;
-constexpr int64_t kCatalogNamespaceOid = 11;
-constexpr int64_t kPublicNamespaceOid = 2200;
-constexpr int64_t kHeapOid = 2;
-constexpr int64_t kBtreeOid = 403;
+using enum ObjectKind;
 
-CatalogRows list_namespaces(Schema& /*schema*/) {
-  return {{kCatalogNamespaceOid, "pg_catalog", kOwnerOid}, {kPublicNamespaceOid, "public", kOwnerOid}};
+template <typename Map, typename Key>
+auto find_pointer(const Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found != map.end() ? found->second : nullptr;
 }
 
-CatalogRows list_access_methods(Schema& /*schema*/) {
-  return {{kHeapOid, "heap"}, {kBtreeOid, "btree"}};
+// Triggers have a name space of their own.
+std::string make_definition_key(bool is_trigger, std::string_view name) {
+  return (is_trigger ? "t" : "r") + to_lower(name);
 }
 
-CatalogRows list_types(Schema& /*schema*/) {
-  CatalogRows rows;
-  for (const TypeProperties& properties : get_type_properties()) {
-    const auto oid = static_cast<int64_t>(properties.type);
-    const auto array_oid = static_cast<int64_t>(properties.array_type);
-    const std::string name(properties.internal_name);
-    rows.push_back({oid, name, kCatalogNamespaceOid, "b", array_oid, int64_t{0}, ","});
-    if (array_oid != 0)
-      rows.push_back({array_oid, "_" + name, kCatalogNamespaceOid, "b", int64_t{0}, oid, ","});
-  }
-  return rows;
-}
-
-CatalogRows list_classes(Schema& schema) {
-  CatalogRows rows;
-  for (const CatalogClass& entry : load_catalog_classes(schema)) {
-    rows.push_back({entry.oid, entry.name, kPublicNamespaceOid, std::string(1, entry.kind), kOwnerOid,
-                    entry.kind == 'i' ? kBtreeOid : kHeapOid, "p"});
-  }
-  constexpr int64_t kFirstSequenceOid = int64_t{1} << 30;
-  for (const SchemaObject& object : schema.list_objects()) {
-    if (object.type != "table") continue;
-    for (const TableColumn& column : schema.find_table(object.name)->columns) {
-      if (const auto sequence = find_column_sequence(object.name, column)) {
-        rows.push_back({kFirstSequenceOid + std::ssize(rows), sequence->name, kPublicNamespaceOid, "S",
-                        kOwnerOid, int64_t{0}, "p"});
-      }
+void add_columns(Schema& schema, CatalogRelation& relation, std::span<const CatalogEntry* const> children) {
+  const std::span<const TableColumn> columns = list_relation_columns(schema, relation.entry.name);
+  if (columns.empty()) return;
+  const ResolvedColumns view_columns =
+      parse_view_summary(schema.find_table(relation.entry.name)->view_sql).value_or(ViewSummary()).columns;
+  for (const CatalogEntry* entry : children) {
+    const size_t index = relation.columns.size();
+    if (entry->kind != kColumn || index == columns.size()) continue;
+    DeclaredType type = columns[index].type;
+    if (index < view_columns.size()) {
+      const ValueType& result = view_columns[index].type;
+      type = {result.declared.type, std::max(result.modifier.length, -1), std::max(result.modifier.scale, -1)};
     }
+    relation.columns.push_back({.entry = *entry,
+                                .type = type,
+                                .is_not_null = columns[index].is_not_null,
+                                .has_c_collation = columns[index].has_c_collation,
+                                .name = entry->name});
   }
-  return rows;
-}
-
-CatalogRows list_indexes(Schema& schema) {
-  CatalogRows rows;
-  for (const CatalogClass& entry : load_catalog_classes(schema)) {
-    if (entry.kind != 'i') continue;
-    rows.push_back(
-        {entry.oid, entry.table_oid, int64_t{entry.constraint_type == "p"}, int64_t{entry.is_unique}});
-  }
-  return rows;
-}
-
-CatalogRows list_tables(Schema& schema) {
-  CatalogRows rows;
-  for (const CatalogClass& entry : load_catalog_classes(schema)) {
-    if (entry.kind == 'r') rows.push_back({"public", entry.name, std::string(kCatalogOwner)});
-  }
-  return rows;
-}
-
-CatalogRows list_standard_tables(Schema& schema) {
-  CatalogRows rows;
-  for (const CatalogClass& entry : load_catalog_classes(schema)) {
-    if (entry.kind != 'i') rows.push_back({"public", entry.name, entry.kind == 'v' ? "VIEW" : "BASE TABLE"});
-  }
-  return rows;
-}
-
-CatalogRows list_standard_columns(Schema& schema) {
-  CatalogRows rows;
-  for (CatalogClass& entry : load_catalog_classes(schema)) {
-    if (entry.kind == 'i') continue;
-    resolve_view_columns(entry, schema);
-    for (int64_t position = 1; const CatalogColumn& column : entry.columns) {
-      rows.push_back({"public", entry.name, column.name, position++,
-                      column.default_expression.empty() ? Value() : Value(column.default_expression),
-                      column.is_not_null ? "NO" : "YES", format_type_name({column.type.type})});
-    }
-  }
-  return rows;
-}
-
-struct RelationDefinition {
-  std::vector<TableColumn> columns;
-  CatalogRows (*list_rows)(Schema& schema);
-};
-
-const RelationDefinition* find_definition(const std::string& qualified_name) {
-  constexpr DeclaredType kOid{Type::kOid};
-  constexpr DeclaredType kText{Type::kText};
-  constexpr DeclaredType kBoolean{Type::kBoolean};
-  static const absl::flat_hash_map<std::string, RelationDefinition> kDefinitions = {
-      {"pg_catalog.pg_namespace", {{{"oid", kOid}, {"nspname", kText}, {"nspowner", kOid}}, list_namespaces}},
-      {"pg_catalog.pg_am", {{{"oid", kOid}, {"amname", kText}}, list_access_methods}},
-      {"pg_catalog.pg_type",
-       {{{"oid", kOid},
-         {"typname", kText},
-         {"typnamespace", kOid},
-         {"typtype", kText},
-         {"typarray", kOid},
-         {"typelem", kOid},
-         {"typdelim", kText}},
-        list_types}},
-      {"pg_catalog.pg_class",
-       {{{"oid", kOid},
-         {"relname", kText},
-         {"relnamespace", kOid},
-         {"relkind", kText},
-         {"relowner", kOid},
-         {"relam", kOid},
-         {"relpersistence", kText}},
-        list_classes}},
-      {"pg_catalog.pg_index",
-       {{{"indexrelid", kOid}, {"indrelid", kOid}, {"indisprimary", kBoolean}, {"indisunique", kBoolean}},
-        list_indexes}},
-      {"pg_catalog.pg_tables",
-       {{{"schemaname", kText}, {"tablename", kText}, {"tableowner", kText}}, list_tables}},
-      {"information_schema.tables",
-       {{{"table_schema", kText}, {"table_name", kText}, {"table_type", kText}}, list_standard_tables}},
-      {"information_schema.columns",
-       {{{"table_schema", kText},
-         {"table_name", kText},
-         {"column_name", kText},
-         {"ordinal_position", {Type::kInt8}},
-         {"column_default", kText},
-         {"is_nullable", kText},
-         {"data_type", kText}},
-        list_standard_columns}},
-  };
-  const auto entry = kDefinitions.find(qualified_name);
-  return entry != kDefinitions.end() ? &entry->second : nullptr;
 }
 
 }  // namespace
 
-std::optional<CatalogRelation> find_catalog_relation(std::string_view schema_name, std::string_view name,
-                                                     Schema& schema) {
-  if (schema_name.empty() && schema.find_table(name) != nullptr) return std::nullopt;
-  const RelationDefinition* definition =
-      find_definition(std::string(schema_name.empty() ? "pg_catalog" : schema_name) + "." + to_lower(name));
-  if (definition == nullptr) return std::nullopt;
-  std::vector<std::string> column_names;
-  column_names.reserve(definition->columns.size());
-  for (const TableColumn& column : definition->columns) column_names.push_back(column.name);
-  return CatalogRelation{{.columns = definition->columns},
-                         format_constant_query(column_names, definition->list_rows(schema))};
+int64_t CatalogRelation::get_column_number(std::string_view column) const {
+  const CatalogColumn* found = find_by_name(columns, column);
+  return found != nullptr ? found->entry.number : 0;
+}
+
+Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(std::move(entries)) {
+  std::ranges::sort(entries_, {}, &CatalogEntry::oid);
+  Definitions definitions;
+  for (SchemaObject& object : schema.list_objects())
+    definitions[make_definition_key(object.type == "trigger", object.name)] = std::move(object.sql);
+  Children children;
+  for (const CatalogEntry& entry : entries_) {
+    children[entry.parent_oid].push_back(&entry);
+    if (entry.kind == kSchema) schemas_.push_back(entry);
+    if (entry.kind == kUser) users_.push_back(entry);
+    if (entry.kind == kProcedure) procedures_.push_back({entry, *schema.find_procedure(entry.name)});
+  }
+  if (find_entry(kPublicSchemaOid) == nullptr) {
+    schemas_.insert(schemas_.begin(), {.oid = kPublicSchemaOid, .kind = kSchema, .name = "public", .comment = "standard public schema"});
+  }
+  users_.insert(users_.begin(), {.oid = kAdminOid, .kind = kUser, .name = "admin"});
+
+  for (const CatalogEntry& entry : entries_) {
+    if (entry.kind == kSequence && entry.parent_oid == 0) add_sequence(schema, entry, nullptr);
+    if (entry.kind == kEnum) {
+      CatalogEnum& type = enums_.emplace_back(entry, split_stored_name(schema, entry.name));
+      type.schema_oid = get_schema_oid(type.name);
+      for (const CatalogEntry* label : children[entry.oid]) type.labels.push_back(*label);
+      std::ranges::sort(type.labels, {}, &CatalogEntry::number);
+    }
+    if (entry.kind != kTable && entry.kind != kView) continue;
+    CatalogRelation& relation = add_relation(schema, entry);
+    const std::vector<const CatalogEntry*>& parts = children[entry.oid];
+    const std::string sql = definitions[make_definition_key(false, entry.name)];
+    add_columns(schema, relation, parts);
+    if (entry.kind == kTable) {
+      add_table_parts(schema, relation, sql, parts);
+    } else {
+      relation.query = entry.source.empty() ? std::string(get_view_query(remove_view_summary(sql))) : entry.source;
+    }
+    for (const CatalogEntry* part : parts) {
+      const std::string& part_sql = definitions[make_definition_key(part->kind == kTrigger, part->name)];
+      if (part->kind == kSequence) add_sequence(schema, *part, &relation);
+      if (part->kind == kTrigger) relation.triggers.push_back({*part, part->source.empty() ? part_sql : part->source});
+      if (part->kind != kIndex) continue;
+      add_index(schema, relation, *part, parse_index_body(part->source.empty() ? get_index_body(part_sql) : part->source));
+      relations_.back().is_unique = part_sql.starts_with("CREATE UNIQUE");
+    }
+  }
+  for (CatalogConstraint& constraint : constraints_) {
+    if (constraint.definition.kind == ConstraintKind::kForeignKey) bind_foreign_key(constraint);
+  }
+}
+
+CatalogRelation& Catalog::add_relation(Schema& schema, const CatalogEntry& entry) {
+  CatalogRelation& relation = relations_.emplace_back(entry, split_stored_name(schema, entry.name));
+  relation.schema_oid = get_schema_oid(relation.name);
+  relations_by_oid_[entry.oid] = &relation;
+  relations_by_name_.try_emplace(to_lower(entry.name), &relation);
+  return relation;
+}
+
+void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std::string& sql,
+                              std::span<const CatalogEntry* const> children) {
+  StoredTable definition = parse_stored_table(sql);
+  name_constraints(definition, table.name.name);
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    CatalogColumn& column = table.columns[index];
+    const StoredColumn& stored = definition.columns.at(index);
+    const std::string& source = column.entry.source;
+    if (!stored.generated_sql.empty()) {
+      column.generated = stored.is_stored ? 's' : 'v';
+      column.default_text = enclose_expression(normalize_expression(source.empty() ? stored.generated_sql : source));
+    } else if (const auto sequence = find_column_sequence(table.entry.name, stored.name, stored.default_sql)) {
+      column.default_text = format_sequence_default(split_stored_name(schema, sequence->name));
+      column.identity = sequence->is_always ? 'a' : '\0';
+    } else {
+      column.default_text = format_default(schema, source.empty() ? stored.default_sql : source, column.type);
+    }
+  }
+  for (const CatalogEntry* entry : children) {
+    if (entry->kind != kKey && entry->kind != kConstraint) continue;
+    const auto stored = std::ranges::find_if(definition.constraints, [&](const StoredConstraint& constraint) {
+      return entry->name == (constraint.is_key() ? table.name.get_sibling_name(constraint.name) : constraint.name) &&
+             constraint.is_key() == (entry->kind == kKey);
+    });
+    if (stored == definition.constraints.end()) continue;
+    CatalogConstraint& constraint = constraints_.emplace_back(*entry, std::move(*stored), &table);
+    definition.constraints.erase(stored);  // An imported table may repeat a name.
+    table.constraints.push_back(&constraint);
+    constraints_by_oid_[entry->oid] = &constraint;
+    if (entry->kind != kKey) continue;
+    constraint.index_oid = entry->oid + 1;
+    IndexDefinition index;
+    for (const std::string& column : constraint.definition.columns) index.keys.push_back({.column = column});
+    add_index(schema, table, {.oid = constraint.index_oid, .kind = kIndex, .name = entry->name}, std::move(index));
+    relations_.back().is_unique = true;
+    relations_.back().is_primary = constraint.definition.kind == ConstraintKind::kPrimaryKey;
+  }
+}
+
+void Catalog::add_index(Schema& schema, CatalogRelation& table, const CatalogEntry& entry, IndexDefinition definition) {
+  CatalogRelation& index = add_relation(schema, entry);
+  index.table = &table;
+  table.indexes.push_back(&index);
+  const auto add_column = [&](std::string& name) {
+    const CatalogColumn* column = find_by_name(table.columns, name);
+    if (column != nullptr) name = column->name;
+    index.columns.push_back({.entry = {.number = std::ssize(index.columns) + 1},
+                             .type = column != nullptr ? column->type : DeclaredType(),
+                             .name = name.empty() ? "expr" : name});
+  };
+  for (IndexKey& key : definition.keys) add_column(key.column);
+  for (std::string& name : definition.included_columns) add_column(name);
+  index.index = std::move(definition);
+}
+
+void Catalog::add_sequence(Schema& schema, const CatalogEntry& entry, CatalogRelation* table) {
+  add_relation(schema, entry).table = table;
+  if (table == nullptr || !entry.has_property(property::kIdentity)) return;
+  for (CatalogColumn& column : table->columns) {
+    if (column.entry.number != entry.number) continue;
+    column.default_text.clear();
+    if (column.identity == '\0') column.identity = 'd';
+  }
+}
+
+void Catalog::bind_foreign_key(CatalogConstraint& key) {
+  CatalogRelation* parent = find_pointer(relations_by_name_, to_lower(key.definition.referenced_table));
+  if (parent == nullptr) return;
+  key.referenced_table = parent;
+  parent->is_referenced = true;
+  std::vector<std::string>& columns = key.definition.referenced_columns;
+  for (std::string& name : columns) {
+    if (const CatalogColumn* column = find_by_name(parent->columns, name)) name = column->name;
+  }
+  for (const CatalogRelation* index : parent->indexes) {
+    std::vector<std::string> key_columns;
+    std::ranges::transform(index->index.keys, std::back_inserter(key_columns), &IndexKey::column);
+    if (columns.empty() && index->is_primary) columns = key_columns;
+    if (key.index_oid == 0 && index->is_unique && index->index.predicate.empty() &&
+        std::ranges::is_permutation(columns, key_columns))
+      key.index_oid = index->entry.oid;
+  }
+}
+
+int64_t Catalog::get_schema_oid(const QualifiedName& name) const {
+  return find_by_name(schemas_, name.schema)->oid;
+}
+
+const CatalogRelation* Catalog::find_relation(int64_t oid) const {
+  return find_pointer(relations_by_oid_, oid);
+}
+
+const CatalogRelation* Catalog::find_relation(std::string_view stored_name) const {
+  return find_pointer(relations_by_name_, to_lower(stored_name));
+}
+
+const CatalogConstraint* Catalog::find_constraint(int64_t oid) const {
+  return find_pointer(constraints_by_oid_, oid);
+}
+
+const CatalogEnum* Catalog::find_enum(int64_t oid) const {
+  const auto found = std::ranges::find(enums_, oid, [](const CatalogEnum& type) { return type.entry.oid; });
+  return found != enums_.end() ? &*found : nullptr;
+}
+
+const CatalogEntry* Catalog::find_entry(int64_t oid) const {
+  const auto found = std::ranges::lower_bound(entries_, oid, {}, &CatalogEntry::oid);
+  return found != entries_.end() && found->oid == oid ? &*found : nullptr;
+}
+
+std::span<const TableColumn> list_relation_columns(Schema& schema, const std::string& name) {
+  try {
+    if (const Table* table = schema.find_table(name)) return table->columns;
+  } catch (const SqlException& exception) {
+    if (!exception.get_error().sqlstate.starts_with("42")) throw;
+  }
+  return {};
+}
+
+std::string_view get_view_query(std::string_view sql) {
+  TokenCursor cursor(sql);
+  skip_terms_until(cursor, {"AS"});
+  return cursor.get_text({cursor.get_index() + 1, cursor.get_token_count()});
 }
 
 }  // namespace quorate::sql

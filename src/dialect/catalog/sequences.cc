@@ -2,22 +2,35 @@
 
 #include <fmt/format.h>
 
+#include "dialect/catalog/object_names.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/syntax/table_names.h"
-#include "dialect/syntax/tokenizer.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kDrawFunction = "quorate_nextval";
 
-std::string format_sequence_name(std::string_view table, std::string_view column) {
-  return to_lower(fmt::format("{}_{}_seq", table, column));
-}
-
 }  // namespace
 
-std::optional<ColumnSequence> find_column_sequence(std::string_view table, const TableColumn& column) {
-  Tokenizer tokenizer(column.default_expression);
+SequenceOptions get_sequence_options(const CatalogEntry& sequence) {
+  SequenceOptions options{parse_written_type(sequence.get_property(property::kSequenceType)).type};
+  parse_number(sequence.get_property(property::kSequenceStart), options.start);
+  return options;
+}
+
+void set_sequence_options(CatalogEntry& sequence, const SequenceOptions& options) {
+  sequence.properties[property::kSequenceType] = format_type_name({options.type});
+  sequence.properties[property::kSequenceStart] = std::to_string(options.start);
+}
+
+int64_t get_max_integer(Type type) {
+  return type == Type::kInt2 ? INT16_MAX : type == Type::kInt4 ? INT32_MAX : INT64_MAX;
+}
+
+std::optional<ColumnSequence> find_column_sequence(std::string_view table, std::string_view column,
+                                                   std::string_view default_sql) {
+  Tokenizer tokenizer(default_sql);
   Token token = tokenizer.read_token();
   while (token.kind != TokenKind::kEnd && !token.is(kDrawFunction)) token = tokenizer.read_token();
   std::vector<std::string> arguments;
@@ -25,26 +38,29 @@ std::optional<ColumnSequence> find_column_sequence(std::string_view table, const
     if (token.kind == TokenKind::kString) arguments.push_back(unquote_token(token));
   }
   if (arguments.empty()) return std::nullopt;
-  return ColumnSequence{arguments[0],
-                        arguments.size() > 1 ? arguments[1] : format_sequence_name(table, column.name),
-                        arguments.size() > 2,
-                        column.type.type == Type::kInt2   ? INT16_MAX
-                        : column.type.type == Type::kInt4 ? INT32_MAX
-                                                          : INT64_MAX};
+  return ColumnSequence{arguments[0], arguments.size() > 1 ? arguments[1] : to_lower(fmt::format("{}_{}_seq", table, column)),
+                        arguments.size() > 2};
 }
 
 std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& name) {
-  for (const SchemaObject& object : schema.list_objects()) {
-    if (object.type != "table" || (!name.starts_with(to_lower(object.name) + "_") &&
-                                   object.sql.find(quote_literal(name)) == std::string::npos)) {
+  const std::optional<CatalogEntry> entry = schema.find_catalog_entry(ObjectKind::kSequence, name);
+  if (!entry) return std::nullopt;
+  return ColumnSequence{entry->source, entry->name, false, get_max_integer(get_sequence_options(*entry).type)};
+}
+
+std::vector<std::string> list_drawn_sequences(std::string_view sql) {
+  std::vector<std::string> names;
+  for (TokenCursor cursor(sql); !cursor.is_at_end(); cursor.read_token()) {
+    if (!cursor.accept_sequence({"nextval", "("}) || cursor.peek_token().kind != TokenKind::kString ||
+        !cursor.peek_token(1).is_any({")", "::"}))
       continue;
-    }
-    for (const TableColumn& column : schema.find_table(object.name)->columns) {
-      std::optional<ColumnSequence> sequence = find_column_sequence(object.name, column);
-      if (sequence && (sequence->name == name || sequence->counter == name)) return sequence;
+    try {
+      names.push_back(parse_relation_name(unquote_token(cursor.peek_token())));
+    } catch (const SqlException&) {
+      continue;  // A view's argument is not checked when it is created.
     }
   }
-  return std::nullopt;
+  return names;
 }
 
 bool has_autoincrement_key(Schema& schema, std::string_view table) {
@@ -54,14 +70,15 @@ bool has_autoincrement_key(Schema& schema, std::string_view table) {
   });
 }
 
-std::string make_sequence_call(Schema& schema, std::string_view table, std::string_view column,
-                               bool is_always) {
-  // A renamed table keeps its sequences' names.
-  std::string name = format_sequence_name(table, column);
-  for (int suffix = 1; find_sequence(schema, name); ++suffix)
-    name = format_sequence_name(table, column) + std::to_string(suffix);
-  return fmt::format("{}({}, {}{})", kDrawFunction, quote_literal(schema.make_sequence_name()),
-                     quote_literal(name), is_always ? ", 'always'" : "");
+ColumnSequence make_column_sequence(Schema& schema, const std::string& table, const std::string& column) {
+  return {schema.make_sequence_name(), generate_relation_name(schema, table, {&column, 1}, "seq")};
+}
+
+std::string format_sequence_call(const ColumnSequence& sequence, Type type) {
+  const std::string call = fmt::format("{}({}, {}{})", kDrawFunction, quote_literal(sequence.counter),
+                                       quote_literal(sequence.name), sequence.is_always ? ", 'always'" : "");
+  if (type == Type::kInt8) return "(" + call + ")";
+  return fmt::format("(quorate_int{}({}))", get_type_size(type), call);
 }
 
 }  // namespace quorate::sql

@@ -1,0 +1,257 @@
+#include "dialect/catalog/catalog_functions.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include "base/sqlstate.h"
+#include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/object_references.h"
+#include "dialect/catalog/type_catalog.h"
+#include "dialect/functions/arguments.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/signatures/signature.h"
+#include "dialect/syntax/identifiers.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum Type;
+using Context = const CatalogContext&;
+
+struct CatalogFunction {
+  std::string_view name;
+  std::vector<std::vector<Type>> overloads;
+  Type result;
+  // It gets as many arguments as one of `overloads` has. Only format_type gets a NULL, as its second.
+  Value (*call)(Context context, Arguments arguments);
+};
+
+bool get_flag(Arguments arguments, size_t index) {
+  return index < arguments.size() && get_integer_argument(arguments[index]) != 0;
+}
+
+// An argument is an OID, or a name of the given type.
+int64_t get_oid(Context context, Value& argument, Type type = kRegClass) {
+  const auto* name = std::get_if<std::string>(&argument);
+  return name != nullptr ? get_object_oid(context, type, *name) : get_integer_argument(argument);
+}
+
+const CatalogRelation* find_relation(Context context, Value& argument, ObjectKind kind) {
+  const CatalogRelation* relation = context.catalog.find_relation(get_oid(context, argument));
+  return relation != nullptr && relation->entry.kind == kind ? relation : nullptr;
+}
+
+Value get_comment(const CatalogEntry* entry) {
+  return entry != nullptr && entry->comment ? Value(*entry->comment) : Value();
+}
+
+Value format_type(Context context, Arguments arguments) {
+  const bool has_modifier = arguments[1] != Value();
+  const DeclaredType type = decode_type_modifier(static_cast<Type>(get_integer_argument(arguments[0])),
+                                                 has_modifier ? get_integer_argument(arguments[1]) : -1);
+  return has_modifier && type == DeclaredType{kChar} ? "bpchar" : format_catalog_type(context, type);
+}
+
+// The catalog's columns of expression trees hold text.
+Value get_expression(Context context, Arguments arguments) {
+  const std::string& text = get_text_argument(arguments[0]);
+  return context.qualifies_public() ? qualify_default(context.catalog, text) : text;
+}
+
+Value get_constraint_definition(Context context, Arguments arguments) {
+  const CatalogConstraint* constraint = context.catalog.find_constraint(get_integer_argument(arguments[0]));
+  if (constraint == nullptr) return {};
+  Value text = format_constraint(*constraint, get_flag(arguments, 1), context.qualifies_public());
+  return get_expression(context, {&text, 1});
+}
+
+Value get_index_definition(Context context, Arguments arguments) {
+  const CatalogRelation* index = find_relation(context, arguments[0], ObjectKind::kIndex);
+  if (index == nullptr) return {};
+  if (get_flag(arguments, 1)) return format_index_column(*index, get_integer_argument(arguments[1]) - 1);
+  Value text = format_index(*index, !get_flag(arguments, 2) || context.qualifies_public());
+  return get_expression(context, {&text, 1});
+}
+
+Value get_view_definition(Context context, Arguments arguments) {
+  const CatalogRelation* view = find_relation(context, arguments[0], ObjectKind::kView);
+  return view != nullptr ? format_view_query(context.catalog, *view, context.qualifies_public()) : Value();
+}
+
+Value get_trigger_definition(Context context, Arguments arguments) {
+  const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(arguments[0]));
+  if (entry == nullptr || entry->kind != ObjectKind::kTrigger) return {};
+  const std::vector<CatalogTrigger>& triggers = context.catalog.find_relation(entry->parent_oid)->triggers;
+  return std::ranges::find(triggers, entry->oid, [](const CatalogTrigger& trigger) { return trigger.entry.oid; })->text;
+}
+
+Value get_procedure_arguments(Context context, Arguments arguments) {
+  for (const auto& [entry, details] : context.catalog.get_procedures()) {
+    if (entry.oid != get_integer_argument(arguments[0])) continue;
+    std::vector<std::string> parameters;
+    for (const auto& [name, type] : details.parameters)
+      parameters.push_back(fmt::format("IN {} {}", format_identifier(name), format_type_name({type.type})));
+    return fmt::to_string(fmt::join(parameters, ", "));
+  }
+  return {};
+}
+
+Value get_object_comment(Context context, Arguments arguments) {
+  const int64_t oid = get_integer_argument(arguments[0]);
+  if (oid == kPublicSchemaOid) return get_comment(&context.catalog.get_schemas().front());
+  const CatalogEntry* entry = context.catalog.find_entry(oid);
+  return entry != nullptr && entry->kind == ObjectKind::kColumn ? Value() : get_comment(entry);
+}
+
+Value get_column_comment(Context context, Arguments arguments) {
+  const CatalogRelation* relation = context.catalog.find_relation(get_integer_argument(arguments[0]));
+  const int64_t number = get_integer_argument(arguments[1]);
+  if (relation == nullptr) return {};
+  const auto column = std::ranges::find(relation->columns, number, [](const CatalogColumn& other) { return other.entry.number; });
+  return get_comment(number == 0 ? &relation->entry : column != relation->columns.end() ? &column->entry : nullptr);
+}
+
+Value check_visibility(Context context, Arguments arguments) {
+  const int64_t oid = get_integer_argument(arguments[0]);
+  if (oid < kFirstUserOid) return int64_t{1};
+  const CatalogRelation* relation = context.catalog.find_relation(oid);
+  const CatalogEnum* type = context.catalog.find_enum(oid);
+  if (relation == nullptr && context.catalog.find_entry(oid) == nullptr) return {};
+  const int64_t schema_oid = relation != nullptr ? relation->schema_oid : type != nullptr ? type->schema_oid : kPublicSchemaOid;
+  return int64_t{schema_oid == kPublicSchemaOid && !context.qualifies_public()};
+}
+
+Value get_user_name(Context context, Arguments arguments) {
+  const int64_t oid = get_integer_argument(arguments[0]);
+  const auto user = std::ranges::find(context.catalog.get_users(), oid, &CatalogEntry::oid);
+  return user != context.catalog.get_users().end() ? user->name : fmt::format("unknown (OID={})", oid);
+}
+
+template <Type type>
+Value find_named_object(Context context, Arguments arguments) {
+  const std::optional<int64_t> oid = find_object_oid(context, type, get_text_argument(arguments[0]));
+  return oid ? Value(*oid) : Value();
+}
+
+// These two take a value and the OID of a type for which is_object_name_type holds.
+Value convert_name_to_oid(Context context, Arguments arguments) {
+  return get_oid(context, arguments[0], static_cast<Type>(get_integer_argument(arguments[1])));
+}
+
+Value convert_oid_to_name(Context context, Arguments arguments) {
+  return format_object_name(context, static_cast<Type>(get_integer_argument(arguments[1])), get_integer_argument(arguments[0]));
+}
+
+Value list_current_schemas(Context context, Arguments arguments) {
+  std::vector<Value> names;
+  if (get_flag(arguments, 0)) names.emplace_back("pg_catalog");
+  if (!context.qualifies_public()) names.emplace_back("public");
+  return format_array(names, kText);
+}
+
+// A role has its privileges on all objects. The last argument lists privileges, of which any suffices.
+Value check_privilege(Context context, Arguments arguments) {
+  for (const auto item : absl::StrSplit(to_lower(get_text_argument(arguments.back())), ',')) {
+    const Token privilege{.text = strip_whitespace({item.data(), item.size()})};
+    const Role required_role = privilege.is_any({"select", "usage", "connect"}) ? Role::kReadOnly
+                               : privilege.is_any({"insert", "update", "delete", "truncate", "execute"}) ? Role::kReadWrite
+                                                                                                        : Role::kAdmin;
+    if (context.role >= required_role) return int64_t{1};
+  }
+  return int64_t{0};
+}
+
+Value get_setting(Context context, Arguments arguments) {
+  const std::string& name = get_text_argument(arguments[0]);
+  if (const std::string* value = context.find_setting(name)) return *value;
+  if (get_flag(arguments, 1)) return {};
+  throw SqlException(sqlstate::kUndefinedObject, "unrecognized configuration parameter " + quote_for_message(name));
+}
+
+// For objects of a kind that Quorate lacks, such as partitions.
+Value return_null(Context /*context*/, Arguments /*arguments*/) {
+  return {};
+}
+
+Value return_false(Context /*context*/, Arguments /*arguments*/) {
+  return int64_t{0};
+}
+
+const std::vector<CatalogFunction>& get_functions() {
+  static const std::vector<std::vector<Type>> kObjectAndPrivilege = {{kOid, kText}, {kText, kText}};
+  static const std::vector<CatalogFunction> kFunctions = {
+      {"format_type", {{kOid, kInt4}}, kText, format_type},
+      {"pg_get_expr", {{kText, kOid}, {kText, kOid, kBoolean}}, kText, get_expression},
+      {"pg_get_constraintdef", {{kOid}, {kOid, kBoolean}}, kText, get_constraint_definition},
+      {"pg_get_indexdef", {{kOid}, {kOid, kInt4, kBoolean}}, kText, get_index_definition},
+      {"pg_get_viewdef", {{kOid}, {kOid, kBoolean}, {kText}, {kText, kBoolean}}, kText, get_view_definition},
+      {"pg_get_triggerdef", {{kOid}, {kOid, kBoolean}}, kText, get_trigger_definition},
+      {"pg_get_function_arguments", {{kOid}}, kText, get_procedure_arguments},
+      {"pg_get_function_identity_arguments", {{kOid}}, kText, get_procedure_arguments},
+      {"obj_description", {{kOid}, {kOid, kText}}, kText, get_object_comment},
+      {"col_description", {{kOid, kInt4}}, kText, get_column_comment},
+      {"pg_table_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_type_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_function_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_collation_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_get_userbyid", {{kOid}}, kText, get_user_name},
+      {"to_regclass", {{kText}}, kRegClass, find_named_object<kRegClass>},
+      {"to_regtype", {{kText}}, kRegType, find_named_object<kRegType>},
+      {"to_regnamespace", {{kText}}, kRegNamespace, find_named_object<kRegNamespace>},
+      {"to_regproc", {{kText}}, kRegProc, find_named_object<kRegProc>},
+      {"quorate_name_to_oid", {{kText, kOid}}, kOid, convert_name_to_oid},
+      {"quorate_oid_to_name", {{kOid, kOid}}, kText, convert_oid_to_name},
+      {"current_schemas", {{kBoolean}}, kTextArray, list_current_schemas},
+      {"current_setting", {{kText}, {kText, kBoolean}}, kText, get_setting},
+      {"current_database", {{}}, kText, [](Context context, Arguments) -> Value { return context.get_database_name(); }},
+      {"has_database_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
+      {"has_schema_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
+      {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
+      {"has_sequence_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
+      {"has_any_column_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
+      {"has_column_privilege", {{kOid, kInt2, kText}, {kOid, kText, kText}, {kText, kText, kText}}, kBoolean, check_privilege},
+      {"pg_encoding_to_char", {{kInt4}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
+      {"pg_is_in_recovery", {{}}, kBoolean, return_false},
+      {"pg_is_other_temp_schema", {{kOid}}, kBoolean, return_false},
+      {"pg_my_temp_schema", {{}}, kOid, return_false},
+      {"pg_relation_is_publishable", {{kRegClass}}, kBoolean, return_false},
+      {"pg_partition_ancestors", {{kRegClass}}, kRegClass, return_null},
+      {"pg_get_partkeydef", {{kOid}}, kText, return_null},
+      {"pg_get_function_result", {{kOid}}, kText, return_null},
+      {"pg_get_function_sqlbody", {{kOid}}, kText, return_null},
+      {"pg_get_ruledef", {{kOid}, {kOid, kBoolean}}, kText, return_null},
+      {"pg_get_statisticsobjdef", {{kOid}}, kText, return_null},
+      {"pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null},
+      {"shobj_description", {{kOid, kText}}, kText, return_null},
+      {"acldefault", {{kSingleChar, kOid}}, kTextArray, return_null},
+  };
+  return kFunctions;
+}
+
+}  // namespace
+
+std::vector<Signature> list_catalog_signatures() {
+  static std::deque<std::string> templates;  // The one call keeps views of them.
+  std::vector<Signature> signatures;
+  for (const CatalogFunction& function : get_functions()) {
+    for (const std::vector<Type>& parameters : function.overloads) {
+      std::string& sql = templates.emplace_back(fmt::format("{}('{}'", kCatalogCallFunction, function.name));
+      for (size_t index = 0; index < parameters.size(); ++index) sql += fmt::format(", {{{}}}", index);
+      signatures.push_back({function.name, parameters, function.result, sql += ")"});
+    }
+  }
+  return signatures;
+}
+
+Value call_catalog_function(const CatalogContext& context, std::span<Value> arguments) {
+  const CatalogFunction* function = arguments.empty() ? nullptr : find_by_name(get_functions(), get_text_argument(arguments[0]));
+  if (function == nullptr || std::ranges::count(function->overloads, arguments.size() - 1, &std::vector<Type>::size) == 0)
+    throw SqlException(sqlstate::kUndefinedFunction, "no catalog function takes these arguments");
+  arguments = arguments.subspan(1);
+  const Arguments required = function->name == "format_type" ? arguments.first(1) : arguments;
+  return std::ranges::count(required, Value()) != 0 ? Value() : function->call(context, arguments);
+}
+
+}  // namespace quorate::sql

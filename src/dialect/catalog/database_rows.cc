@@ -1,0 +1,131 @@
+// The rows of pg_catalog that describe schemas, types, procedures, users and the database.
+#include <fmt/ranges.h>
+
+#include "dialect/catalog/type_catalog.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr int64_t kDatabaseOid = 5;
+constexpr int64_t kDefaultTablespaceOid = 1663;
+constexpr int64_t kSqlLanguageOid = 14;
+constexpr int64_t kUtf8Encoding = 6;
+
+void add_schemas(const CatalogContext& context, SystemRows& rows) {
+  rows.add_row({{"oid", kCatalogSchemaOid}, {"nspname", "pg_catalog"}, {"nspowner", kAdminOid}});
+  rows.add_row({{"oid", kInformationSchemaOid}, {"nspname", "information_schema"}, {"nspowner", kAdminOid}});
+  for (const CatalogEntry& schema : context.catalog.get_schemas())
+    rows.add_row({{"oid", schema.oid}, {"nspname", schema.name}, {"nspowner", kAdminOid}});
+}
+
+char get_type_category(Type type) {
+  if (get_element_type(type) != Type::kUnknown) return 'A';
+  if (is_number_type(type) || is_object_name_type(type)) return 'N';
+  if (is_datetime_type(type) || type == Type::kTime) return 'D';
+  if (is_text_type(type)) return 'S';
+  return type == Type::kBoolean ? 'B' : type == Type::kInterval ? 'T' : is_enum_type(type) ? 'E' : 'U';
+}
+
+void add_type(const CatalogContext& context, Type type, SystemRows& rows) {
+  const Type element = get_element_type(type);
+  rows.add_row({{"oid", get_type_oid(type)}, {"typname", get_internal_type_name(context.catalog, type)},
+                {"typnamespace", kCatalogSchemaOid}, {"typowner", kAdminOid}, {"typlen", get_type_size(type)}, {"typtype", 'b'},
+                {"typcategory", get_type_category(type)}, {"typisdefined", true}, {"typdelim", ','},
+                {"typelem", static_cast<uint32_t>(element)}, {"typarray", static_cast<uint32_t>(get_array_type(type))},
+                {"typinput", get_array_type(element) == type ? kArrayInputOid : get_input_function_oid(type)}, {"typalign", 'i'},
+                {"typstorage", get_type_size(type) < 0 ? 'x' : 'p'}, {"typtypmod", -1},
+                {"typcollation", get_collation_oid({.type = {type}})}});
+}
+
+void add_types(const CatalogContext& context, SystemRows& rows) {
+  for (const TypeProperties& properties : get_type_properties()) {
+    add_type(context, properties.type, rows);
+    if (properties.array_type != Type::kUnknown) add_type(context, properties.array_type, rows);
+  }
+  // Columns of this type are described as text. Clients read the longest identifier from its row.
+  add_type(context, Type::kText, rows);
+  rows.set_fields({{"oid", kNameTypeOid}, {"typname", "name"}, {"typlen", 64}, {"typarray", 0}});
+  for (const CatalogEnum& type : context.catalog.get_enums()) {
+    add_type(context, static_cast<Type>(type.entry.oid), rows);
+    rows.set_fields({{"typnamespace", type.schema_oid}, {"typtype", 'e'}, {"typinput", kEnumInputOid}});
+  }
+}
+
+void add_enum_labels(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogEnum& type : context.catalog.get_enums()) {
+    for (const CatalogEntry& label : type.labels) {
+      rows.add_row({{"oid", label.oid}, {"enumtypid", type.entry.oid},
+                    {"enumsortorder", Value(static_cast<double>(label.number))}, {"enumlabel", label.name}});
+    }
+  }
+}
+
+void add_collations(const CatalogContext& /*context*/, SystemRows& rows) {
+  for (const auto& [oid, name] : {std::pair(kDefaultCollationOid, "default"), std::pair(kCCollationOid, "C")}) {
+    rows.add_row({{"oid", oid}, {"collname", name}, {"collnamespace", kCatalogSchemaOid}, {"collowner", kAdminOid},
+                  {"collprovider", oid == kCCollationOid ? 'c' : 'd'}, {"collisdeterministic", true}, {"collencoding", -1}});
+  }
+}
+
+void add_procedures(const CatalogContext& context, SystemRows& rows) {
+  constexpr int64_t kVoidOid = 2278;
+  for (const auto& [entry, details] : context.catalog.get_procedures()) {
+    std::vector<int64_t> types;
+    std::vector<Value> names;
+    for (const ProcedureParameter& parameter : details.parameters) {
+      types.push_back(get_type_oid(parameter.type.type));
+      names.emplace_back(parameter.name);
+    }
+    rows.add_row({{"oid", entry.oid}, {"proname", entry.name}, {"pronamespace", kPublicSchemaOid}, {"proowner", kAdminOid},
+                  {"prolang", kSqlLanguageOid}, {"procost", Value(100.0)}, {"prorows", Value(0.0)}, {"prokind", 'p'},
+                  {"provolatile", 'v'}, {"proparallel", 'u'}, {"pronargs", types.size()}, {"prorettype", kVoidOid},
+                  {"proargtypes", format_integer_array(types)},
+                  {"proargnames", names.empty() ? Value() : format_array(names, Type::kText)},
+                  {"prosrc", fmt::format("{};", fmt::join(details.statements, ";\n"))}});
+  }
+}
+
+void add_languages(const CatalogContext& /*context*/, SystemRows& rows) {
+  rows.add_row({{"oid", kSqlLanguageOid}, {"lanname", "sql"}, {"lanowner", kAdminOid}, {"lanpltrusted", true}});
+}
+
+void add_roles(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogEntry& user : context.catalog.get_users()) {
+    rows.add_row({{"oid", user.oid}, {"rolname", user.name}, {"rolsuper", user.oid == kAdminOid}, {"rolinherit", true},
+                  {"rolcanlogin", true}, {"rolconnlimit", -1}, {"rolpassword", "********"}});
+  }
+}
+
+void add_users(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogEntry& user : context.catalog.get_users())
+    rows.add_row({{"usesysid", user.oid}, {"usename", user.name}, {"usesuper", user.oid == kAdminOid}, {"passwd", "********"}});
+}
+
+void add_databases(const CatalogContext& context, SystemRows& rows) {
+  rows.add_row({{"oid", kDatabaseOid}, {"datname", context.get_database_name()}, {"datdba", kAdminOid},
+                {"encoding", kUtf8Encoding}, {"datlocprovider", 'c'}, {"datallowconn", true}, {"datconnlimit", -1},
+                {"dattablespace", kDefaultTablespaceOid}, {"datcollate", "C.UTF-8"}, {"datctype", "C.UTF-8"}});
+}
+
+void add_tablespaces(const CatalogContext& /*context*/, SystemRows& rows) {
+  rows.add_row({{"oid", kDefaultTablespaceOid}, {"spcname", "pg_default"}, {"spcowner", kAdminOid}});
+}
+
+void add_settings(const CatalogContext& context, SystemRows& rows) {
+  for (const auto& [name, value] : context.settings) {
+    if (name != kDatabaseSetting)
+      rows.add_row({{"name", name}, {"setting", value}, {"vartype", "string"}, {"sourceline", Value()}});
+  }
+}
+
+}  // namespace
+
+RowSources list_database_row_sources() {
+  return {{"pg_namespace", add_schemas}, {"pg_type", add_types},           {"pg_enum", add_enum_labels},
+          {"pg_collation", add_collations}, {"pg_proc", add_procedures},   {"pg_language", add_languages},
+          {"pg_roles", add_roles},       {"pg_user", add_users},           {"pg_database", add_databases},
+          {"pg_tablespace", add_tablespaces}, {"pg_settings", add_settings}};
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,181 @@
+#include "dialect/catalog/definition_text.h"
+
+#include <fmt/ranges.h>
+
+#include "dialect/catalog/source_text.h"
+#include "dialect/syntax/identifiers.h"
+#include "dialect/syntax/statement_parsers.h"
+#include "dialect/syntax/table_names.h"
+#include "dialect/types/conversion.h"
+#include "dialect/types/wire_format.h"
+
+namespace quorate::sql {
+namespace {
+
+std::string format_cast_type(Schema& schema, Type type) {
+  if (type == Type::kChar) return "bpchar";
+  if (!is_enum_type(type)) return format_type_name({type});
+  return split_stored_name(schema, schema.find_enum_entry(type)->name).format_text();
+}
+
+// A number is written without quotes only if it would be read as its own type.
+std::string format_constant(Schema& schema, const std::string& text, Type type) {
+  if (type == Type::kBoolean) return text == "t" ? "true" : "false";
+  const bool is_bare = !text.starts_with('-') &&
+                       (type == Type::kInt4 || (type == Type::kNumeric && contains_character(text, '.')));
+  return is_bare ? text : fmt::format("{}::{}", quote_literal(text), format_cast_type(schema, type));
+}
+
+std::string format_typed_literal(Schema& schema, const Token& literal, Type type) {
+  Value value = unquote_token(literal);
+  if (type == Type::kUnknown) return quote_literal(std::get<std::string>(value));
+  // The text of a TIMESTAMPTZ may have been read in another zone.
+  if (type != Type::kNumeric && type != Type::kTimestampTz && !is_text_type(type) && !is_enum_type(type)) {
+    try {
+      convert_value(value, type);
+      convert_result_value(value, {type});
+      std::string text;
+      append_text_value(text, value, type);
+      value = std::move(text);
+    } catch (const SqlException&) {
+      value = unquote_token(literal);  // An imported default need not be valid input.
+    }
+  }
+  return format_constant(schema, std::get<std::string>(value), type);
+}
+
+std::string format_number_literal(Schema& schema, const std::string& text) {
+  int64_t integer = 0;
+  if (!parse_number(text, integer)) return format_constant(schema, text, Type::kNumeric);
+  return format_constant(schema, text, std::in_range<int32_t>(integer) ? Type::kInt4 : Type::kInt8);
+}
+
+std::string format_index_key(const IndexKey& key) {
+  std::string text = key.column.empty() ? enclose_expression(key.expression) : format_identifier(key.column);
+  if (text.starts_with('(')) text = "(" + text + ")";
+  for (const std::string& option : {key.collation_sql, key.operator_class}) {
+    if (!option.empty()) text += " " + option;
+  }
+  if (key.is_descending) text += " DESC";
+  if (key.has_nulls_first != key.is_descending) text += key.has_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+  return text;
+}
+
+std::string format_foreign_key(const CatalogConstraint& constraint, bool qualifies_public) {
+  const StoredConstraint& key = constraint.definition;
+  const QualifiedName parent = constraint.referenced_table != nullptr ? constraint.referenced_table->name
+                                                                      : QualifiedName{.name = key.referenced_table};
+  std::string text = fmt::format("FOREIGN KEY ({}) REFERENCES {}({})", format_identifiers(key.columns),
+                                 parent.format_text(qualifies_public), format_identifiers(key.referenced_columns));
+  if (key.is_match_full) text += " MATCH FULL";
+  if (key.update_action != "NO ACTION") text += " ON UPDATE " + key.update_action;
+  if (key.delete_action != "NO ACTION") text += " ON DELETE " + key.delete_action;
+  return text + key.format_timing();
+}
+
+}  // namespace
+
+std::string enclose_expression(const std::string& expression) {
+  TokenCursor cursor(expression);
+  const bool is_case = cursor.peek_token().is("CASE");
+  if (!cursor.is_at_end()) skip_term(cursor);
+  if (cursor.peek_token().is("(") && cursor.get_token(0).is_identifier() && !is_case && !cursor.get_token(0).is("NOT"))
+    skip_term(cursor);
+  return cursor.is_at_end() ? expression : "(" + expression + ")";
+}
+
+std::string format_default(Schema& schema, std::string_view source, const DeclaredType& type) {
+  const std::string text = normalize_expression(source);
+  TokenCursor cursor(text);
+  const Token first = cursor.peek_token();
+  const uint32_t token_count = cursor.get_token_count();
+  if (token_count == 0 || (first.is("NULL") && (token_count == 1 || cursor.peek_token(1).is("::")))) return "";
+  if (first.kind == TokenKind::kString && token_count == 1) return format_typed_literal(schema, first, type.type);
+  if (first.kind == TokenKind::kString && cursor.peek_token(1).is("::")) {
+    cursor.set_index(2);
+    skip_terms_until(cursor, {"+", "-", "*", "/", "||", "::", "AT"});
+    if (cursor.is_at_end()) return text;
+  }
+  if (cursor.get_token(token_count - 1).kind == TokenKind::kNumber && token_count == (first.is("-") ? 2 : 1)) {
+    if (type.type == Type::kBoolean) return text == "0" ? "false" : "true";  // As it is stored.
+    return format_number_literal(schema, fmt::format("{}{}", token_count == 2 ? "-" : "", cursor.get_token(token_count - 1).text));
+  }
+  if (token_count == 1 && first.kind == TokenKind::kWord)
+    return first.is_any({"TRUE", "FALSE"}) ? to_lower(text) : to_upper(text);
+  if (token_count == 3 && first.kind == TokenKind::kWord && cursor.get_token(1).is("(")) return to_lower(text);
+  if (token_count == 4 && first.is("nextval") && cursor.get_token(2).kind == TokenKind::kString)
+    return fmt::format("nextval({}::regclass)", cursor.get_token(2).text);
+  return enclose_expression(text);
+}
+
+std::string format_sequence_default(const QualifiedName& sequence, bool qualifies_public) {
+  return fmt::format("nextval({}::regclass)", quote_literal(sequence.format_text(qualifies_public)));
+}
+
+std::string qualify_default(const Catalog& catalog, const std::string& text) {
+  const TokenCursor cursor(text);
+  std::vector<TextEdit> edits;
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is("nextval")) {
+      if (const CatalogRelation* sequence = catalog.find_relation(parse_relation_name(unquote_token(token))))
+        edits.push_back({{index, index + 1}, quote_literal(sequence->name.format_text(true))});
+    } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") && !cursor.get_token(index + 1).is(".")) {
+      for (const CatalogEnum& type : catalog.get_enums()) {
+        if (equals_ignoring_case(type.entry.name, unquote_token(token)))
+          edits.push_back({{index, index + 1}, type.name.format_text(true)});
+      }
+    }
+  }
+  return apply_text_edits(cursor, edits);
+}
+
+std::string format_constraint(const CatalogConstraint& constraint, bool is_pretty, bool qualifies_public) {
+  const StoredConstraint& definition = constraint.definition;
+  const std::string_view validity = constraint.entry.has_property(property::kNotValid) ? " NOT VALID" : "";
+  if (definition.kind == ConstraintKind::kForeignKey)
+    return format_foreign_key(constraint, qualifies_public).append(validity);
+  if (definition.is_key()) {
+    return fmt::format("{} ({})", definition.kind == ConstraintKind::kUnique ? "UNIQUE" : "PRIMARY KEY",
+                       format_identifiers(definition.columns));
+  }
+  const std::string condition =
+      normalize_expression(constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source);
+  return fmt::format("CHECK ({}){}", is_pretty ? condition : enclose_expression(condition), validity);
+}
+
+std::string format_index(const CatalogRelation& index, bool qualifies_public) {
+  const IndexDefinition& definition = index.index;
+  std::vector<std::string> keys;
+  std::ranges::transform(definition.keys, std::back_inserter(keys), format_index_key);
+  std::string text = fmt::format("CREATE {}INDEX {} ON {} USING btree ({})", index.is_unique ? "UNIQUE " : "",
+                                 format_identifier(index.name.name), index.table->name.format_text(qualifies_public),
+                                 fmt::join(keys, ", "));
+  if (!definition.included_columns.empty())
+    text += fmt::format(" INCLUDE ({})", format_identifiers(definition.included_columns));
+  if (!definition.predicate.empty()) text += " WHERE " + enclose_expression(definition.predicate);
+  return text;
+}
+
+std::string format_index_column(const CatalogRelation& index, size_t position) {
+  if (position >= index.columns.size()) return "";
+  const std::vector<IndexKey>& keys = index.index.keys;
+  if (position < keys.size() && keys[position].column.empty()) return enclose_expression(keys[position].expression);
+  return format_identifier(index.columns[position].name);
+}
+
+std::string format_view_query(const Catalog& catalog, const CatalogRelation& view, bool qualifies_public) {
+  if (!qualifies_public) return " " + view.query + ";";
+  const TokenCursor cursor(view.query);
+  const std::set<std::string> common_tables = list_common_table_names(view.query);
+  std::vector<TextEdit> edits;
+  for (const uint32_t index : list_source_indexes(cursor)) {
+    const std::string name = to_lower(unquote_token(cursor.get_token(index)));
+    const CatalogRelation* relation = catalog.find_relation(name);
+    if (relation != nullptr && !cursor.get_token(index - 1).is(".") && !common_tables.contains(name))
+      edits.push_back({{index, index + 1}, relation->name.format_text(true)});
+  }
+  return " " + qualify_default(catalog, apply_text_edits(cursor, edits)) + ";";
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,24 @@
+// Definitions in the form in which PostgreSQL's catalog prints them, which tools parse. An expression keeps the
+// client's spelling. With `qualifies_public`, names in `public` have their schema, as pg_dump needs.
+#pragma once
+
+#include "dialect/catalog/catalog.h"
+
+namespace quorate::sql {
+
+// Adds parentheses unless `expression` is one name, literal or call.
+std::string enclose_expression(const std::string& expression);
+
+// Such as 'new'::character varying. Empty if `source` is empty or NULL.
+std::string format_default(Schema& schema, std::string_view source, const DeclaredType& type);
+std::string format_sequence_default(const QualifiedName& sequence, bool qualifies_public = false);
+// Gives the names of sequences and enums in a result of the above their schema.
+std::string qualify_default(const Catalog& catalog, const std::string& text);
+
+std::string format_constraint(const CatalogConstraint& constraint, bool is_pretty, bool qualifies_public);
+std::string format_index(const CatalogRelation& index, bool qualifies_public);
+// The key or included column at `position`, which starts at 0, without its options.
+std::string format_index_column(const CatalogRelation& index, size_t position);
+std::string format_view_query(const Catalog& catalog, const CatalogRelation& view, bool qualifies_public);
+
+}  // namespace quorate::sql

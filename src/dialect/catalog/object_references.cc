@@ -1,0 +1,102 @@
+#include "dialect/catalog/object_references.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/catalog/type_catalog.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/syntax/identifiers.h"
+
+namespace quorate::sql {
+namespace {
+
+using NamedOids = std::vector<CatalogEntry>;
+
+// The objects of a type other than regclass and regtype.
+NamedOids list_objects(const Catalog& catalog, Type type) {
+  if (type == Type::kRegRole) return catalog.get_users();
+  if (type == Type::kRegNamespace) {
+    NamedOids schemas = catalog.get_schemas();
+    schemas.push_back({.oid = kCatalogSchemaOid, .name = "pg_catalog"});
+    schemas.push_back({.oid = kInformationSchemaOid, .name = "information_schema"});
+    return schemas;
+  }
+  NamedOids functions = {{.oid = kArrayInputOid, .name = "array_in"}, {.oid = kEnumInputOid, .name = "enum_in"}};
+  for (const TypeProperties& properties : get_type_properties())
+    functions.push_back({.oid = get_input_function_oid(properties.type), .name = fmt::format("{}in", properties.internal_name)});
+  std::ranges::transform(catalog.get_procedures(), std::back_inserter(functions), &CatalogProcedure::entry);
+  return functions;
+}
+
+// The schema is empty if the text has none.
+QualifiedName read_qualified_name(TokenCursor& cursor) {
+  std::string name = cursor.read_name();
+  if (!cursor.accept_token(".")) return {"", std::move(name)};
+  return {std::move(name), cursor.read_name()};
+}
+
+std::string get_stored_name(const QualifiedName& name) {
+  return name.schema.empty() ? name.name : name.get_stored_name();
+}
+
+std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName& name, std::string_view text) {
+  if (name.schema.empty() || name.schema == "pg_catalog") {
+    consume_prefix(text, "pg_catalog.");
+    if (name.name == "name") return kNameTypeOid;
+    if (const Type type = parse_written_type(text).type; type != Type::kUnknown) return get_type_oid(type);
+  }
+  for (const CatalogEnum& type : catalog.get_enums()) {
+    if (equals_ignoring_case(type.entry.name, get_stored_name(name))) return type.entry.oid;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<int64_t> find_object_oid(const CatalogContext& context, Type type, const std::string& text) {
+  if (uint32_t oid = 0; text == "-" || parse_number(text, oid)) return oid;
+  TokenCursor cursor(text);
+  const QualifiedName name = read_qualified_name(cursor);
+  if (type == Type::kRegType) return find_type_oid(context.catalog, name, text);
+  if (type != Type::kRegProcedure && !cursor.is_at_end()) throw SqlException(sqlstate::kInvalidName, "invalid name syntax");
+  if (type == Type::kRegClass) {
+    if (const CatalogRelation* relation = context.catalog.find_relation(get_stored_name(name))) return relation->entry.oid;
+    const SystemTable* table = find_system_table(name.schema, name.name);
+    return table != nullptr ? std::optional(table->oid) : std::nullopt;
+  }
+  const NamedOids objects = list_objects(context.catalog, type);
+  const CatalogEntry* object = find_by_name(objects, name.name);
+  return object != nullptr ? std::optional(object->oid) : std::nullopt;
+}
+
+int64_t get_object_oid(const CatalogContext& context, Type type, const std::string& text) {
+  if (const std::optional<int64_t> oid = find_object_oid(context, type, text)) return *oid;
+  const auto [code, noun] = type == Type::kRegClass       ? std::pair(sqlstate::kUndefinedTable, "relation")
+                            : type == Type::kRegType      ? std::pair(sqlstate::kUndefinedObject, "type")
+                            : type == Type::kRegRole      ? std::pair(sqlstate::kUndefinedObject, "role")
+                            : type == Type::kRegNamespace ? std::pair(sqlstate::kInvalidSchemaName, "schema")
+                                                          : std::pair(sqlstate::kUndefinedFunction, "function");
+  TokenCursor cursor(text);
+  throw SqlException(code, fmt::format("{} {} does not exist", noun, quote_for_message(get_stored_name(read_qualified_name(cursor)))));
+}
+
+std::string format_object_name(const CatalogContext& context, Type type, int64_t oid) {
+  if (oid == 0) return "-";
+  if (type == Type::kRegType) {
+    const std::string name = format_catalog_type(context, {static_cast<Type>(oid)});
+    return name == "???" ? std::to_string(oid) : name;
+  }
+  if (type == Type::kRegClass) {
+    if (const CatalogRelation* relation = context.catalog.find_relation(oid))
+      return relation->name.format_text(context.qualifies_public());
+    const std::span<const SystemTable> tables = get_system_tables();
+    const auto table = std::ranges::find(tables, oid, &SystemTable::oid);
+    return table != tables.end() ? std::string(table->name) : std::to_string(oid);
+  }
+  const NamedOids objects = list_objects(context.catalog, type);
+  const auto object = std::ranges::find(objects, oid, &CatalogEntry::oid);
+  return object != objects.end() ? format_identifier(object->name) : std::to_string(oid);
+}
+
+}  // namespace quorate::sql

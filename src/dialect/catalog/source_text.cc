@@ -1,0 +1,119 @@
+#include "dialect/catalog/source_text.h"
+
+#include "dialect/syntax/identifiers.h"
+#include "dialect/syntax/parser.h"
+#include <fmt/format.h>
+#include "base/sqlstate.h"
+#include "dialect/syntax/statement_parsers.h"
+#include "dialect/syntax/table_names.h"
+
+namespace quorate::sql {
+namespace {
+
+// False for a function, a type, a collation, a qualifier or a field of EXTRACT that has the column's name.
+bool is_column_reference(const TokenCursor& cursor, uint32_t index, std::string_view column) {
+  const Token& token = cursor.get_token(index);
+  const Token& next = cursor.get_token(index + 1);
+  if (!token.is_identifier() || !equals_ignoring_case(unquote_token(token), column)) return false;
+  if (token.kind == TokenKind::kWord && is_reserved_word(token) && !token.is_any({"COMMIT", "INDEX", "TRANSACTION"}))
+    return false;
+  return !next.is_any({"(", "."}) && next.kind != TokenKind::kString &&
+         !cursor.get_token(index - 1).is_any({"::", "AS", "COLLATE"}) &&
+         !(next.is("FROM") && cursor.get_token(index - 2).is("EXTRACT"));
+}
+
+}  // namespace
+
+void skip_term(TokenCursor& cursor) {
+  std::vector<std::string_view> closers;
+  do {
+    const Token& token = cursor.read_token();
+    if (token.is("(")) {
+      closers.emplace_back(")");
+    } else if (token.is("[")) {
+      closers.emplace_back("]");
+    } else if (token.is("CASE") && (closers.empty() || closers.back() == "END")) {
+      closers.emplace_back("END");
+    } else if (!closers.empty() && token.is(closers.back())) {
+      closers.pop_back();
+    }
+  } while (!closers.empty());
+}
+
+TokenRange skip_terms_until(TokenCursor& cursor, std::initializer_list<std::string_view> terminators) {
+  const uint32_t begin = cursor.get_index();
+  while (!cursor.is_at_end() && !cursor.peek_token().is(")") && !cursor.peek_token().is_any(terminators))
+    skip_term(cursor);
+  return cursor.get_range_from(begin);
+}
+
+std::string normalize_expression(std::string_view expression) {
+  TokenCursor cursor(expression);
+  TokenRange range{0, cursor.get_token_count()};
+  while (cursor.get_token(range.begin).is("(")) {
+    cursor.set_index(range.begin);
+    cursor.skip_parentheses();
+    if (cursor.get_index() != range.end) break;
+    range = {range.begin + 1, range.end - 1};
+  }
+  std::string text;
+  for (uint32_t index = range.begin; index < range.end; ++index) {
+    const Token& token = cursor.get_token(index);
+    if (index != range.begin && cursor.get_token(index - 1).text.end() != token.text.begin()) text += ' ';
+    const std::string name = token.kind == TokenKind::kQuotedIdentifier ? unquote_token(token) : "";
+    text += name.empty() || is_reserved_word({.text = name}) ? std::string(token.text) : format_identifier(name);
+  }
+  return text;
+}
+
+bool reads_column(std::string_view expression, std::string_view column) {
+  const TokenCursor cursor(expression);
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (is_column_reference(cursor, index, column)) return true;
+  }
+  return false;
+}
+
+std::string rename_column_references(std::string_view expression, std::string_view column,
+                                     std::string_view new_name) {
+  const TokenCursor cursor(expression);
+  std::vector<TextEdit> edits;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (is_column_reference(cursor, index, column)) edits.push_back({{index, index + 1}, quote_identifier(new_name)});
+  }
+  return apply_text_edits(cursor, edits);
+}
+
+std::vector<uint32_t> list_source_indexes(const TokenCursor& cursor) {
+  std::vector<uint32_t> indexes;
+  uint32_t index = 0;
+  for (const Token& token : list_source_tokens(cursor.get_text())) {
+    while (cursor.get_token(index).text.data() < token.text.data()) ++index;
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::string parse_relation_name(std::string_view text) {
+  try {
+    TokenCursor cursor(text);
+    const std::string name = read_object_name(cursor);
+    cursor.expect_end();
+    return to_lower(name);
+  } catch (const SqlException&) {
+    throw SqlException(sqlstate::kUndefinedTable, fmt::format("relation \"{:.200}\" does not exist", text));
+  }
+}
+
+std::string apply_text_edits(const TokenCursor& cursor, const std::vector<TextEdit>& edits) {
+  std::string text;
+  size_t copied_bytes = 0;
+  for (const auto& [range, replacement] : edits) {
+    const size_t offset = cursor.get_offset(cursor.get_token(range.begin));
+    text.append(cursor.get_text().substr(copied_bytes, offset - copied_bytes)).append(replacement);
+    copied_bytes = offset + cursor.get_text(range).size();
+  }
+  return text.append(cursor.get_text().substr(copied_bytes));
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,88 @@
+#include "dialect/catalog/type_catalog.h"
+
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr int32_t kHeaderBytes = 4;  // VARHDRSZ.
+// Each range holds one OID for each built-in type, below kFirstUserOid.
+constexpr int64_t kInputFunctionBase = 5000;
+constexpr int64_t kOperatorClassBase = 10000;
+
+Type get_scalar_type(Type type) {
+  const Type element = get_element_type(type);
+  return element != Type::kUnknown ? element : type;
+}
+
+}  // namespace
+
+int32_t encode_type_modifier(const DeclaredType& type) {
+  switch (get_scalar_type(type.type)) {
+    case Type::kVarchar:
+    case Type::kChar:
+      return type.length < 0 || type.length > INT32_MAX - kHeaderBytes ? -1 : type.length + kHeaderBytes;
+    case Type::kNumeric:
+      return type.length < 0 || type.scale < 0 ? -1 : (type.length << 16 | type.scale) + kHeaderBytes;
+    case Type::kTime:
+    case Type::kTimestamp:
+    case Type::kTimestampTz:
+      return std::max(type.scale, -1);
+    default:
+      return -1;
+  }
+}
+
+DeclaredType decode_type_modifier(Type type, int64_t modifier) {
+  const Type scalar = get_scalar_type(type);
+  const auto value = static_cast<int32_t>(modifier - kHeaderBytes);
+  if (modifier < 0) return {type};
+  if (scalar == Type::kNumeric) return {type, value >> 16, value & 0xffff};
+  if (scalar == Type::kVarchar || scalar == Type::kChar) return {type, value};
+  return {type, -1, static_cast<int32_t>(modifier)};
+}
+
+std::string get_internal_type_name(const Catalog& catalog, Type type) {
+  if (const CatalogEnum* user_type = catalog.find_enum(get_type_oid(type))) return user_type->name.name;
+  const auto types = get_type_properties();
+  const auto found = std::ranges::find(types, type, &TypeProperties::type);
+  if (found != types.end()) return std::string(found->internal_name);
+  const Type element = get_element_type(type);
+  return element == Type::kUnknown ? "text" : "_" + get_internal_type_name(catalog, element);
+}
+
+std::string format_catalog_type(const CatalogContext& context, const DeclaredType& type) {
+  const int64_t oid = static_cast<uint32_t>(type.type);
+  if (oid == 0 || oid == kNameTypeOid) return oid == 0 ? "-" : "name";
+  if (const CatalogEnum* user_type = context.catalog.find_enum(oid))
+    return user_type->name.format_text(context.qualifies_public());
+  const Type element = get_element_type(type.type);
+  if (element != Type::kUnknown && get_array_type(element) == type.type)
+    return format_type_name({element, type.length, type.scale}) + "[]";
+  const auto types = get_type_properties();
+  return std::ranges::count(types, type.type, &TypeProperties::type) != 0 ? format_type_name(type) : "???";
+}
+
+int64_t get_input_function_oid(Type type) {
+  return kInputFunctionBase + get_type_oid(type);
+}
+
+int64_t get_operator_class_oid(Type type) {
+  return kOperatorClassBase + (is_enum_type(type) ? 0 : get_type_oid(type == Type::kVarchar ? Type::kText : type));
+}
+
+int64_t get_operator_class_oid(Type type, std::string_view name) {
+  for (int64_t oid = kOperatorClassBase + 1; const auto& pattern_class : kPatternOperatorClasses) {
+    if (pattern_class.first == name) return oid;
+    ++oid;
+  }
+  return get_operator_class_oid(type);
+}
+
+int64_t get_collation_oid(const CatalogColumn& column) {
+  const Type type = get_scalar_type(column.type.type);
+  if (column.has_c_collation) return kCCollationOid;
+  return is_text_type(type) || type == Type::kUnknown ? kDefaultCollationOid : 0;
+}
+
+}  // namespace quorate::sql
