@@ -28,8 +28,9 @@ enum class Type : uint32_t {
   kTime = 1083,
   kTimestamp = 1114,
   kTimestampTz = 1184,
-  kInterval = 1186,  // Only of a parameter that is added to or subtracted from a timestamp.
+  kInterval = 1186,
   kNumeric = 1700,
+  kRecord = 2249,  // Of ROW(...) and of a table's name as a value. No column has it.
   kUuid = 2950,
   kJsonb = 3802,
   // OIDs that are written and shown as the names of their objects. No column has these types.
@@ -39,7 +40,8 @@ enum class Type : uint32_t {
   kRegType = 2206,
   kRegNamespace = 4089,
   kRegRole = 4096,
-  // One-dimensional arrays, for parameters and expressions. No column has these types.
+  // One-dimensional arrays whose first index is 1.
+  kJsonArray = 199,
   kBooleanArray = 1000,
   kByteaArray = 1001,
   kSingleCharArray = 1002,
@@ -56,7 +58,14 @@ enum class Type : uint32_t {
   kTimeArray = 1183,
   kTimestampTzArray = 1185,
   kNumericArray = 1231,
+  kIntervalArray = 1187,
+  kRecordArray = 2287,
   kUuidArray = 2951,
+  kJsonbArray = 3807,
+
+  // The catalog's arrays, whose first index is 0 and whose text is "1 2".
+  kInt2Vector = 22,
+  kOidVector = 30,
 };
 
 using Null = std::monostate;
