@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dialect/syntax/statement.h"
+#include "dialect/catalog/catalog_entry.h"
 
 namespace quorate::sql {
 
@@ -48,6 +49,11 @@ struct SchemaObject {
   std::string sql;
 };
 
+struct EnumType {
+  std::string name;  // Empty once it is dropped.
+  std::map<std::string, int64_t, std::less<>> positions;  // By label.
+};
+
 // Names are case-insensitive. Returned pointers are null if there is no such object, and otherwise stay
 // valid until the translation returns.
 class Schema {
@@ -62,6 +68,12 @@ class Schema {
 
   // The users' objects in rowid order, without internal ones. It reads the whole schema.
   virtual std::vector<SchemaObject> list_objects() = 0;
+
+  // Finds an object of one of `kinds` by its stored name, or a sequence also by its counter.
+  virtual std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> /*kinds*/, const std::string& /*name*/) {
+    return std::nullopt;
+  }
+  virtual const EnumType* find_enum(Type /*type*/) { return nullptr; }
 
   // Whether SQLite will compile the translation, and so report the errors that the translator leaves to it.
   virtual bool is_checked_by_sqlite() const { return true; }

@@ -15,6 +15,8 @@
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
 #include "sqlite/sqlite_value.h"
+#include "sql/schema/catalog_view.h"
+#include "sql/writes/constraint_timing.h"
 
 namespace quorate::sql {
 namespace {
@@ -149,6 +151,7 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
     if (!result_query_) row_count = sqlite3_changes64(context_.connection.get_handle());
   }
   context_.rows.end_statement();
+  if (is_write && !context_.connection.is_running_ddl()) check_immediate_keys(context_);
   if (!context_.sequences.changed.empty()) store_changed_sequences(context_);
   return row_count;
 }
@@ -180,6 +183,7 @@ void CompiledStatement::append_row(sqlite3_stmt* statement, std::vector<Value>& 
   int index = 0;
   for (const DeclaredType& type : translation_.result_types) {
     Value& value = values.emplace_back(copy_value(sqlite3_column_value(statement, index++)));
+    if (is_object_name_type(type.type)) convert_object_name_result(context_, value, type.type);
     convert_result_value(value, type);
     context_.result_bytes += get_result_bytes(value);
     if (context_.result_bytes > limits::kMaxResultBytes) {

@@ -9,6 +9,7 @@
 #include "sql/request_ids/request_record.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/nondeterministic_error.h"
+#include "sql/schema/definition_support.h"
 
 namespace quorate::sql {
 namespace {
@@ -124,21 +125,6 @@ void check_update_precondition(TransactionContext& context, std::string_view ent
   }
 }
 
-void write_states(TransactionContext& context, const SequenceChanges& states) {
-  if (states.empty()) return;
-  context.connection.run_as_ddl([&] {
-    context.connection.run_query(
-        fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, counter TEXT NOT NULL, "
-                    "value_offset INTEGER NOT NULL) WITHOUT ROWID",
-                    kSequenceTable));
-    for (const auto& [first_counter, state] : states) {
-      context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3)", kSequenceTable),
-                                   {first_counter, state.counter, state.offset});
-    }
-  });
-  context.schema.clear();
-}
-
 Value set_value(TransactionContext& context, std::span<Value> arguments) {
   context.check_may_write("setval()", Role::kReadWrite);
   const ColumnSequence& sequence = context.schema.get_sequence(get_text(arguments[0]));
@@ -169,26 +155,30 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
 }
 
 Value get_sequence_name(TransactionContext& context, std::span<Value> arguments) {
-  const std::string table_name = parse_relation_name(get_text(arguments[0]));
-  const Table* table = context.schema.find_table(table_name);
-  if (table == nullptr)
-    throw SqlException(sqlstate::kUndefinedTable, fmt::format("relation \"{}\" does not exist", table_name));
-  const TableColumn* column = find_by_name(table->columns, get_text(arguments[1]));
-  if (column == nullptr) {
-    throw SqlException(
-        sqlstate::kUndefinedColumn,
-        fmt::format(R"(column "{}" of relation "{}" does not exist)", get_text(arguments[1]), table->name));
+  const CatalogEntry table = get_relation_entry(context, parse_relation_name(get_text(arguments[0])), {ObjectKind::kTable, ObjectKind::kView});
+  const int64_t column_number = get_column_entry(context, table, get_text(arguments[1])).number;
+  for (const CatalogEntry& sequence : context.schema.get_store().list_children(table.oid, ObjectKind::kSequence)) {
+    if (sequence.number == column_number) return split_stored_name(context.schema, sequence.name).format_text(/*qualifies_public=*/true);
   }
-  const std::optional<ColumnSequence> sequence = find_column_sequence(table->name, *column);
-  if (!sequence) return Null();
-  const std::string& name = sequence->name;
-  const bool is_plain =
-      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz_0123456789") == std::string::npos &&
-      name.find_first_of("0123456789") != 0;
-  return "public." + (is_plain ? name : quote_identifier(name));
+  return Null();
 }
 
 }  // namespace
+
+void write_sequence_states(TransactionContext& context, const SequenceChanges& states) {
+  if (states.empty()) return;
+  context.connection.run_as_ddl([&] {
+    context.connection.run_query(
+        fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, counter TEXT NOT NULL, "
+                    "value_offset INTEGER NOT NULL) WITHOUT ROWID",
+                    kSequenceTable));
+    for (const auto& [first_counter, state] : states) {
+      context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3)", kSequenceTable),
+                                   {first_counter, state.counter, state.offset});
+    }
+  });
+  context.schema.clear();
+}
 
 void register_sequence_functions(TransactionContext& context) {
   const auto add_strict_function = [&](const char* name, int argument_count, auto function) {
@@ -214,7 +204,7 @@ void record_queried_tables(TransactionContext& context, std::span<const std::str
 }
 
 void store_changed_sequences(TransactionContext& context) {
-  write_states(context, accept_changed_sequences(context));
+  write_sequence_states(context, accept_changed_sequences(context));
   // That write replaces SQLite's count, except in a replay, which must give the same result.
   context.has_change_count = false;
 }
@@ -248,7 +238,7 @@ void commit_sequences_after_rollback(TransactionContext& context) {
 }
 
 void restore_changed_sequences(TransactionContext& context) {
-  write_states(context, context.sequences.stored);
+  write_sequence_states(context, context.sequences.stored);
 }
 
 std::vector<Statement> list_sequence_updates(const TransactionContext& context) {

@@ -19,6 +19,9 @@ void register_sequence_functions(TransactionContext& context);
 // see.
 void record_queried_tables(TransactionContext& context, std::span<const std::string> tables);
 
+// Points each sequence at its new counter, in the running transaction.
+void write_sequence_states(TransactionContext& context, const SequenceChanges& states);
+
 // Stores `context.sequences.changed`. Call it when the statement that called setval has ended.
 void store_changed_sequences(TransactionContext& context);
 

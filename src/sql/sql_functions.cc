@@ -10,6 +10,7 @@
 #include "sql/writes/copy_loader.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_error.h"
+#include "sql/schema/catalog_view.h"
 
 namespace quorate::sql {
 namespace {
@@ -101,6 +102,7 @@ void register_sql_functions(TransactionContext& context) {
   add_function("current_user", 0, [&](auto) { return context.user; });
   register_sequence_functions(context);
   register_copy_function(context);
+  register_catalog_access(context);
   add_function("quorate_fail_null", 2, raise_null_violation);
   add_function("fail", 1, raise_exception);
   add_function("last_insert_rowid", 0, [&](auto) { return get_last_insert_rowid(context); });
@@ -111,6 +113,7 @@ void reset_function_state(TransactionContext& context) {
   sqlite3_set_last_insert_rowid(context.connection.get_handle(), kNoInsertedRowid);
   context.has_change_count = false;
   context.has_drawn_serial_key = false;
+  context.constraint_timing = {};
 }
 
 }  // namespace quorate::sql

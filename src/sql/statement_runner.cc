@@ -105,7 +105,13 @@ StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statem
     throw SqlException(sqlstate::kUndefinedParameter,
                        fmt::format("there is no parameter ${}", parsed.parameter_count));
   }
-  const absl::Cleanup release = [&] { release_large_buffers(arguments_); };
+  context_.time_zone = statement.time_zone;
+  context_.settings = statement.settings;
+  const absl::Cleanup release = [&] {
+    release_large_buffers(arguments_);
+    context_.time_zone = {};
+    context_.settings = {};
+  };
   if (parsed.request_id) return run_request(plan, statement);
   convert_arguments(plan, statement);
   return run_with_arguments(plan, statement);

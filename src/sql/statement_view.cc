@@ -24,7 +24,7 @@ class StatementCursor {
 
   static void choose_index(sqlite3_index_info& /*info*/) {}
 
-  void start_scan(int /*index_number*/, const Value& /*argument*/) {
+  void start_scan(int /*index_number*/, std::span<Value> /*arguments*/) {
     if (context_.role != Role::kAdmin) {
       throw SqlException(sqlstate::kInsufficientPrivilege,
                          fmt::format("permission denied: {} needs the role admin", kViewName));

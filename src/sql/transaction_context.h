@@ -29,6 +29,12 @@ struct SequenceProgress {
   std::vector<std::string> queried_tables;  // By the block so far.
 };
 
+// What SET CONSTRAINTS has said about the deferred foreign keys. Names are in lower case.
+struct ConstraintTiming {
+  bool is_immediate_by_default = false;
+  std::map<std::string, bool> is_immediate_by_name;
+};
+
 // A connection, and the state of its current transaction that statements and SQL functions share.
 struct TransactionContext {
   TransactionContext(storage::PageTransaction& pages, JournalMode journal_mode)
@@ -59,6 +65,10 @@ struct TransactionContext {
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.
   bool has_drawn_serial_key = false;
   SequenceProgress sequences;
+  ConstraintTiming constraint_timing;
+  // Those of the running statement.
+  std::string_view time_zone;
+  std::span<const SessionSetting> settings;
   std::vector<std::string> undone_write_outcomes;  // In a retry: those of the first attempt's RequestRecord.
   // Set while one statement loads all rows of a COPY. Both numbers start at 1.
   std::function<Value(int64_t row_number, int64_t column_number)> read_copy_field;

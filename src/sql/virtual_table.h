@@ -10,8 +10,8 @@ namespace quorate::sql {
 // `Cursor` is constructible from the TransactionContext, and has these members, which may throw:
 //
 //   static constexpr const char* kDeclaration;     a CREATE TABLE statement
-//   static void choose_index(sqlite3_index_info&)  sets idxNum and at most one argument; never throws
-//   void start_scan(int index_number, const Value& argument)
+//   static void choose_index(sqlite3_index_info&)  sets idxNum and the arguments; never throws
+//   void start_scan(int index_number, std::span<Value> arguments)
 //   void advance_row()
 //   bool is_at_end() const                         never throws
 //   Value get_column(int column) const
@@ -38,7 +38,8 @@ class VirtualTable : public sqlite3_vtab {
             [](sqlite3_vtab_cursor* scan, int index_number, const char*, int count,
                sqlite3_value** arguments) {
               return call_cursor(scan, [&](Cursor& cursor) {
-                cursor.start_scan(index_number, count == 0 ? Null() : copy_value(arguments[0]));
+                auto values = copy_arguments(count, arguments);
+                cursor.start_scan(index_number, {values.data(), values.size()});
               });
             },
         .xNext =

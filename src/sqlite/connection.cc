@@ -180,8 +180,8 @@ void Connection::roll_back_transaction() {
 
 void Connection::run_as_ddl(const std::function<void()>& action) {
   has_run_ddl_ = true;
-  is_running_ddl_ = true;
-  const absl::Cleanup end_ddl = [&] { is_running_ddl_ = false; };
+  const bool is_nested = std::exchange(is_running_ddl_, true);
+  const absl::Cleanup end_ddl = [&] { is_running_ddl_ = is_nested; };
   action();
 }
 

@@ -22,23 +22,10 @@ std::string make_definition_key(bool is_trigger, std::string_view name) {
 }
 
 void add_columns(Schema& schema, CatalogRelation& relation, std::span<const CatalogEntry* const> children) {
-  const std::span<const TableColumn> columns = list_relation_columns(schema, relation.entry.name);
-  if (columns.empty()) return;
-  const ResolvedColumns view_columns =
-      parse_view_summary(schema.find_table(relation.entry.name)->view_sql).value_or(ViewSummary()).columns;
+  relation.columns = describe_columns(schema, relation.entry.name);
+  auto column = relation.columns.begin();
   for (const CatalogEntry* entry : children) {
-    const size_t index = relation.columns.size();
-    if (entry->kind != kColumn || index == columns.size()) continue;
-    DeclaredType type = columns[index].type;
-    if (index < view_columns.size()) {
-      const ValueType& result = view_columns[index].type;
-      type = {result.declared.type, std::max(result.modifier.length, -1), std::max(result.modifier.scale, -1)};
-    }
-    relation.columns.push_back({.entry = *entry,
-                                .type = type,
-                                .is_not_null = columns[index].is_not_null,
-                                .has_c_collation = columns[index].has_c_collation,
-                                .name = entry->name});
+    if (entry->kind == kColumn && column != relation.columns.end()) column++->entry = *entry;
   }
 }
 
@@ -58,6 +45,7 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
   for (const CatalogEntry& entry : entries_) {
     children[entry.parent_oid].push_back(&entry);
     if (entry.kind == kSchema) schemas_.push_back(entry);
+    if (entry.kind == kSequence) sequence_names_[entry.source] = entry.name;
     if (entry.kind == kUser) users_.push_back(entry);
     if (entry.kind == kProcedure) procedures_.push_back({entry, *schema.find_procedure(entry.name)});
   }
@@ -118,7 +106,7 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
       column.generated = stored.is_stored ? 's' : 'v';
       column.default_text = enclose_expression(normalize_expression(source.empty() ? stored.generated_sql : source));
     } else if (const auto sequence = find_column_sequence(table.entry.name, stored.name, stored.default_sql)) {
-      column.default_text = format_sequence_default(split_stored_name(schema, sequence->name));
+      column.default_text = format_sequence_default(split_stored_name(schema, sequence_names_[sequence->counter]));
       column.identity = sequence->is_always ? 'a' : '\0';
     } else {
       column.default_text = format_default(schema, source.empty() ? stored.default_sql : source, column.type);
@@ -214,6 +202,21 @@ const CatalogEnum* Catalog::find_enum(int64_t oid) const {
 const CatalogEntry* Catalog::find_entry(int64_t oid) const {
   const auto found = std::ranges::lower_bound(entries_, oid, {}, &CatalogEntry::oid);
   return found != entries_.end() && found->oid == oid ? &*found : nullptr;
+}
+
+std::vector<CatalogColumn> describe_columns(Schema& schema, const std::string& name) {
+  std::vector<CatalogColumn> columns;
+  ResolvedColumns results;
+  for (const TableColumn& column : list_relation_columns(schema, name)) {
+    if (columns.empty()) results = parse_view_summary(schema.find_table(name)->view_sql).value_or(ViewSummary()).columns;
+    DeclaredType type = column.type;
+    if (columns.size() < results.size()) {
+      const ValueType& result = results[columns.size()].type;
+      type = {result.declared.type, std::max(result.modifier.length, -1), std::max(result.modifier.scale, -1)};
+    }
+    columns.push_back({.type = type, .is_not_null = column.is_not_null, .has_c_collation = column.has_c_collation, .name = column.name});
+  }
+  return columns;
 }
 
 std::span<const TableColumn> list_relation_columns(Schema& schema, const std::string& name) {

@@ -114,10 +114,14 @@ class Catalog {
   absl::flat_hash_map<int64_t, CatalogRelation*> relations_by_oid_;
   absl::flat_hash_map<std::string, CatalogRelation*> relations_by_name_;  // In lower case.
   absl::flat_hash_map<int64_t, const CatalogConstraint*> constraints_by_oid_;
+  absl::flat_hash_map<std::string, std::string> sequence_names_;  // By counter.
 };
 
 // The columns of a table or a view. A view whose table is missing has none.
 std::span<const TableColumn> list_relation_columns(Schema& schema, const std::string& name);
+
+// The same with their types, but without their entries and defaults.
+std::vector<CatalogColumn> describe_columns(Schema& schema, const std::string& name);
 
 // The query of a CREATE VIEW statement.
 std::string_view get_view_query(std::string_view sql);

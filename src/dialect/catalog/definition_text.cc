@@ -8,22 +8,17 @@
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
+#include "dialect/catalog/enums.h"
 
 namespace quorate::sql {
 namespace {
-
-std::string format_cast_type(Schema& schema, Type type) {
-  if (type == Type::kChar) return "bpchar";
-  if (!is_enum_type(type)) return format_type_name({type});
-  return split_stored_name(schema, schema.find_enum_entry(type)->name).format_text();
-}
 
 // A number is written without quotes only if it would be read as its own type.
 std::string format_constant(Schema& schema, const std::string& text, Type type) {
   if (type == Type::kBoolean) return text == "t" ? "true" : "false";
   const bool is_bare = !text.starts_with('-') &&
                        (type == Type::kInt4 || (type == Type::kNumeric && contains_character(text, '.')));
-  return is_bare ? text : fmt::format("{}::{}", quote_literal(text), format_cast_type(schema, type));
+  return is_bare ? text : fmt::format("{}::{}", quote_literal(text), format_written_type(schema, {type}));
 }
 
 std::string format_typed_literal(Schema& schema, const Token& literal, Type type) {

@@ -28,7 +28,7 @@ std::string QualifiedName::format_text(bool qualifies_public) const {
 QualifiedName split_stored_name(Schema& schema, const std::string& stored_name) {
   const auto [prefix, rest] = split_once(stored_name, '.');
   if (rest.empty()) return {.name = stored_name};
-  const std::optional<CatalogEntry> entry = schema.find_catalog_entry(ObjectKind::kSchema, std::string(prefix));
+  const std::optional<CatalogEntry> entry = schema.find_catalog_entry({ObjectKind::kSchema}, std::string(prefix));
   if (!entry || entry->oid == kPublicSchemaOid) return {.name = stored_name};
   return {entry->name, std::string(rest)};
 }
@@ -46,9 +46,7 @@ void check_new_name(Schema& schema, const QualifiedName& name) {
 
 bool is_relation_name_taken(Schema& schema, const std::string& stored_name) {
   using enum ObjectKind;
-  return std::ranges::any_of(std::array{kTable, kView, kIndex, kKey, kSequence}, [&](ObjectKind kind) {
-    return schema.find_catalog_entry(kind, stored_name).has_value();
-  });
+  return schema.find_catalog_entry({kTable, kView, kIndex, kKey, kSequence}, stored_name).has_value();
 }
 
 std::string generate_object_name(std::string_view table, std::span<const std::string> columns,

@@ -43,7 +43,7 @@ std::optional<ColumnSequence> find_column_sequence(std::string_view table, std::
 }
 
 std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& name) {
-  const std::optional<CatalogEntry> entry = schema.find_catalog_entry(ObjectKind::kSequence, name);
+  const std::optional<CatalogEntry> entry = schema.find_catalog_entry({ObjectKind::kSequence}, name);
   if (!entry) return std::nullopt;
   return ColumnSequence{entry->source, entry->name, false, get_max_integer(get_sequence_options(*entry).type)};
 }

@@ -76,8 +76,9 @@ class JobCursor {
     }
   }
 
-  // `filter` is compared with the column `filter_column`. SQLite checks the comparison again.
-  void start_scan(int filter_column, const Value& filter) {
+  // The argument is compared with the column `filter_column`. SQLite checks the comparison again.
+  void start_scan(int filter_column, std::span<Value> arguments) {
+    const Value filter = arguments.empty() ? Value() : arguments[0];
     page_ = {};
     index_ = 0;
     remaining_kinds_ = {kFailedJobKind, kPendingJobKind};

@@ -79,6 +79,10 @@ class FormerSchema final : public Schema {
     return context_.schema.find_procedure(name);
   }
   std::vector<SchemaObject> list_objects() override { return context_.schema.list_objects(); }
+  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds, const std::string& name) override {
+    return context_.schema.find_catalog_entry(kinds, name);
+  }
+  const EnumType* find_enum(Type type) override { return context_.schema.find_enum(type); }
   bool is_checked_by_sqlite() const override { return false; }
   std::string make_sequence_name() override { return context_.schema.make_sequence_name(); }
 
@@ -125,15 +129,10 @@ StatementDescription describe_with_schema(TransactionContext& context, const Sta
 
 }  // namespace
 
-void retain_table_columns(TransactionContext& context, const StatementPlan& plan,
-                          const SchemaObject& subject) {
-  if ((subject.type != "table" && subject.type != "view") ||
-      has_token(plan.get_text(), [](const Token& token, const Token&) { return token.is("ADD"); })) {
-    return;
-  }
-  const std::vector<FormerColumn> columns = list_columns(context.schema, subject.name);
+void retain_table_columns(TransactionContext& context, const std::string& name) {
+  const std::vector<FormerColumn> columns = list_columns(context.schema, name);
   if (columns.empty()) return;
-  std::string key = make_history_key(subject.name);
+  std::string key = make_history_key(name);
   FormerTables history = read_history(context, key);
   const int64_t version =
       std::max(context.inputs.get_time_us(), history.empty() ? 1 : history.back().version + 1);

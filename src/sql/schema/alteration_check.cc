@@ -10,42 +10,6 @@
 #include "sql/schema/definition_checks.h"
 
 namespace quorate::sql {
-namespace {
-
-// Returns nothing if `object` does not compile, as when a table that it names has been dropped.
-// With `needs_tables`, throws in that case.
-std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context,
-                                                              const SchemaObject& object,
-                                                              bool needs_tables = false) {
-  try {
-    return list_column_accesses(context, object);
-  } catch (const SqlException& exception) {
-    if (!std::string_view(exception.get_error().sqlstate).starts_with("42")) throw;
-    if (needs_tables && exception.get_error().sqlstate == sqlstate::kUndefinedTable) {
-      throw SqlException(sqlstate::kUndefinedTable, fmt::format(R"(error in {} "{}": {})", object.type,
-                                                                object.name, exception.get_error().message));
-    }
-    return std::nullopt;
-  }
-}
-
-// A key within `table` that also leads from `column` is dropped with it.
-void check_column_unreferenced(SchemaCache& schema, const std::string& table, const std::string& column,
-                               std::string_view change) {
-  const auto is_column = [&](const std::string& name) { return equals_ignoring_case(name, column); };
-  std::vector<std::string> children = schema.list_referring_tables(table);
-  children.push_back(table);
-  for (const std::string& child : children) {
-    for (const ForeignKey& key : schema.get_traits(child).foreign_keys) {
-      if (equals_ignoring_case(key.parent, table) && std::ranges::any_of(key.parent_columns, is_column) &&
-          (child != table || std::ranges::none_of(key.columns, is_column))) {
-        throw_dependent_error(change, "table", child);
-      }
-    }
-  }
-}
-
-}  // namespace
 
 AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table, std::string_view text)
     : context_(context), table_(std::move(table)), new_table_name_(table_.name) {
@@ -116,8 +80,6 @@ void AlterationCheck::check_dropped_column(const std::string& column) const {
     const SchemaObject& dependent = owner != nullptr && mentions_name(*owner, table_.name) ? *owner : object;
     throw_dependent_error(change, dependent.type, dependent.name);
   }
-  check_column_unreferenced(context_.schema, table_.name, column, change);
-  check_sequence_unused(context_, table_.name, *definition, change, /*is_table_dropped=*/false);
 }
 
 std::optional<std::vector<ColumnAccess>> AlterationCheck::list_later_accesses(

@@ -14,10 +14,6 @@
 namespace quorate::sql {
 namespace {
 
-std::string describe_drop(const SchemaObject& object) {
-  return fmt::format(R"(drop {} "{}")", object.type, object.name);
-}
-
 // The stored forms must compare as the values do, which a date and a timestamp do not.
 bool may_refer_to(Type child, Type parent) {
   if (child == parent || child == Type::kUnknown || parent == Type::kUnknown) return true;
@@ -32,6 +28,7 @@ bool may_refer_to(Type child, Type parent) {
 bool needs_key_cast(const DeclaredType& child, const DeclaredType& parent, const ForeignKey& key) {
   if (child.type == Type::kUnknown || parent.type == Type::kUnknown) return false;
   if (child.is_exact && !parent.is_exact) return true;
+  if (parent.type == Type::kFloat4 && child.type != Type::kFloat4) return true;
   if (!key.cascades_update) return false;
   if (child.type == Type::kChar) return parent.type != Type::kChar;
   return child.is_exact && child.length >= 0 && child.scale != parent.scale;
@@ -90,25 +87,6 @@ void check_defaults(TransactionContext& context, const Table& table) {
       if (cursor.accept_sequence({"nextval", "("}) && cursor.peek_token().kind == TokenKind::kString)
         context.schema.get_sequence(unquote_token(cursor.peek_token()));
     }
-  }
-}
-
-// An earlier release's view reads a relation as main.name if it has a common table of that name.
-bool reads_relation(const SchemaObject& view, const std::string& name) {
-  if (!list_source_names(view.sql).contains(name)) return false;
-  if (!list_common_table_names(view.sql).contains(name)) return true;
-  for (TokenCursor cursor(view.sql); !cursor.is_at_end(); cursor.read_token()) {
-    if (cursor.accept_sequence({"main", "."}) && to_lower(unquote_token(cursor.peek_token())) == name)
-      return true;
-  }
-  return false;
-}
-
-bool names_sequence(const std::string& argument, const ColumnSequence& sequence) {
-  try {
-    return parse_relation_name(argument) == sequence.name;
-  } catch (const SqlException&) {
-    return false;  // A view's argument is not checked when it is created.
   }
 }
 
@@ -185,43 +163,6 @@ void check_foreign_keys(TransactionContext& context, const std::string& table,
         sqlstate::kInvalidForeignKey,
         fmt::format("there is no unique constraint matching given keys for referenced table \"{}\"",
                     key.parent));
-  }
-}
-
-void check_no_dependents(TransactionContext& context, const SchemaObject& relation) {
-  const std::string name = to_lower(relation.name);
-  for (const SchemaObject& object : context.schema.list_objects()) {
-    if (object.type == "view" && object.name != relation.name && reads_relation(object, name))
-      throw_dependent_error(describe_drop(relation), "view", object.name);
-  }
-  if (const std::vector<std::string> children = context.schema.list_referring_tables(name); !children.empty())
-    throw_dependent_error(describe_drop(relation), "table", children.front());
-  if (relation.type != "table") return;
-  for (const TableColumn& column : context.schema.find_table(name)->columns)
-    check_sequence_unused(context, relation.name, column, describe_drop(relation), /*is_table_dropped=*/true);
-}
-
-void check_sequence_unused(TransactionContext& context, const std::string& table, const TableColumn& column,
-                           std::string_view change, bool is_table_dropped) {
-  const std::optional<ColumnSequence> sequence = find_column_sequence(table, column);
-  if (!sequence) return;
-  for (const SchemaObject& object : context.schema.list_objects()) {
-    if (object.type == "trigger" || (is_table_dropped && object.name == table)) continue;
-    for (const std::string& argument : list_first_arguments(object, {"nextval"}, ")")) {
-      if (names_sequence(argument, *sequence)) throw_dependent_error(change, object.type, object.name);
-    }
-  }
-}
-
-void check_index_unreferenced(TransactionContext& context, const SchemaObject& index) {
-  if (!index.sql.starts_with("CREATE UNIQUE")) return;
-  std::vector<std::string> children = context.schema.list_referring_tables(index.table_name);
-  children.push_back(index.table_name);
-  for (const std::string& child : children) {
-    for (const ForeignKey& key : context.schema.get_traits(child).foreign_keys) {
-      if (equals_ignoring_case(key.parent, index.table_name) && !has_parent_index(context, child, key))
-        throw_dependent_error(describe_drop(index), "table", child);
-    }
   }
 }
 

@@ -16,16 +16,4 @@ void check_added_column(TransactionContext& context, const SchemaObject& old_tab
 void check_foreign_keys(TransactionContext& context, const std::string& table,
                         std::span<const ForeignKey> earlier_keys = {});
 
-// Before a table or view is dropped: throws 2BP01 if a view, or another table's foreign key or default, needs
-// it.
-void check_no_dependents(TransactionContext& context, const SchemaObject& relation);
-
-// Before `column` is dropped, alone or with its table: throws 2BP01 if a view or a default draws from its
-// sequence. `change` is as in throw_dependent_error.
-void check_sequence_unused(TransactionContext& context, const std::string& table, const TableColumn& column,
-                           std::string_view change, bool is_table_dropped);
-
-// After an index was dropped: throws 2BP01 if a foreign key needed it.
-void check_index_unreferenced(TransactionContext& context, const SchemaObject& index);
-
 }  // namespace quorate::sql

@@ -5,6 +5,7 @@
 #include "dialect/syntax/table_names.h"
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/translator.h"
+#include "base/sqlstate.h"
 
 namespace quorate::sql {
 namespace {
@@ -62,6 +63,48 @@ std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, cons
     accesses = context.connection.list_nested_accesses("EXPLAIN " + statement);
   });
   return accesses;
+}
+
+std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context,
+                                                              const SchemaObject& object,
+                                                              bool needs_tables) {
+  try {
+    return list_column_accesses(context, object);
+  } catch (const SqlException& exception) {
+    if (!std::string_view(exception.get_error().sqlstate).starts_with("42")) throw;
+    if (needs_tables && exception.get_error().sqlstate == sqlstate::kUndefinedTable) {
+      throw SqlException(sqlstate::kUndefinedTable, fmt::format(R"(error in {} "{}": {})", object.type,
+                                                                object.name, exception.get_error().message));
+    }
+    return std::nullopt;
+  }
+}
+
+// An earlier release's view reads a relation as main.name if it has a common table of that name.
+bool reads_relation(const SchemaObject& view, std::string_view relation) {
+  const std::string name = to_lower(relation);
+  if (!list_source_names(view.sql).contains(name)) return false;
+  if (!list_common_table_names(view.sql).contains(name)) return true;
+  for (TokenCursor cursor(view.sql); !cursor.is_at_end(); cursor.read_token()) {
+    if (cursor.accept_sequence({"main", "."}) && to_lower(unquote_token(cursor.peek_token())) == name)
+      return true;
+  }
+  return false;
+}
+
+bool may_contain_default(const SchemaObject& trigger, const std::string& text) {
+  if (!text.empty()) return trigger.sql.find("(" + text + ")") != std::string::npos;
+  return has_token(trigger.sql, [](const Token& token, const Token& next) {
+    return token.is_any({"(", ",", "="}) && next.is("NULL");
+  });
+}
+
+std::optional<std::vector<std::string>> find_unique_columns(const SchemaObject& index) {
+  if (index.type != "index" || !index.sql.starts_with("CREATE UNIQUE")) return std::nullopt;
+  const IndexDefinition definition = parse_index_body(get_index_body(index.sql));
+  std::vector<std::string> columns;
+  std::ranges::transform(definition.keys, std::back_inserter(columns), &IndexKey::column);
+  return definition.predicate.empty() ? std::optional(std::move(columns)) : std::nullopt;
 }
 
 bool has_outdated_insert(Schema& schema, const SchemaObject& trigger) {

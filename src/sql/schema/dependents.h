@@ -20,6 +20,19 @@ bool mentions_name(const SchemaObject& object, std::string_view name);
 // it uses or fires, read and update. Throws if it cannot be compiled.
 std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, const SchemaObject& object);
 
+// Like list_column_accesses, but returns nothing if `object` does not compile, as when a table that it names has
+// been dropped. With `needs_tables`, throws in that case.
+std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context, const SchemaObject& object,
+                                                              bool needs_tables = false);
+
+bool reads_relation(const SchemaObject& view, std::string_view relation);
+
+// Whether `trigger` has a value that may be the translation of DEFAULT, for a column whose default is `text`.
+bool may_contain_default(const SchemaObject& trigger, const std::string& text);
+
+// The key of a unique index without a predicate, to which a foreign key can refer.
+std::optional<std::vector<std::string>> find_unique_columns(const SchemaObject& index);
+
 // See Translation::has_outdated_insert.
 bool has_outdated_insert(Schema& schema, const SchemaObject& trigger);
 

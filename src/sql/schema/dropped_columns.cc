@@ -66,14 +66,6 @@ ColumnTypes get_column_properties(Schema& schema, const std::string& relation) {
   return properties;
 }
 
-// Whether `trigger` has a value that may be the translation of DEFAULT, for a column whose default is `text`.
-bool may_contain_default(const SchemaObject& trigger, const std::string& text) {
-  if (!text.empty()) return trigger.sql.find("(" + text + ")") != std::string::npos;
-  return has_token(trigger.sql, [](const Token& token, const Token& next) {
-    return token.is_any({"(", ",", "="}) && next.is("NULL");
-  });
-}
-
 // A translation omits NULLS LAST for a NOT NULL column.
 bool may_assume_not_null(const SchemaObject& trigger, std::string_view column) {
   const auto precedes_star = [](const Token& token, const Token& next) {

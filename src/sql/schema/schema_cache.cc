@@ -7,6 +7,7 @@
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "sqlite/authorizer.h"
+#include <absl/cleanup/cleanup.h>
 
 namespace quorate::sql {
 namespace {
@@ -16,6 +17,18 @@ constexpr std::string_view kSequenceNameCounter = "sequence";
 
 std::string to_lower_case(std::string_view name) {
   return absl::AsciiStrToLower({name.data(), name.size()});
+}
+
+// A text that is no label sorts last.
+int compare_labels(void* type, int left_size, const void* left, int right_size, const void* right) {
+  const auto get_key = [&](int size, const void* bytes) {
+    const std::string_view text(static_cast<const char*>(bytes), size);
+    const auto& positions = static_cast<const EnumType*>(type)->positions;
+    const auto position = positions.find(text);
+    return std::pair(position != positions.end() ? position->second : INT64_MAX, text);
+  };
+  const auto order = get_key(left_size, left) <=> get_key(right_size, right);
+  return std::is_eq(order) ? 0 : std::is_lt(order) ? -1 : 1;
 }
 
 SchemaObject make_schema_object(const Row& row) {
@@ -42,6 +55,8 @@ const Table* SchemaCache::find_table(std::string_view name) {
   std::string key = to_lower_case(name);
   if (const auto found = tables_.find(key); found != tables_.end()) return &found->second;
 
+  // The table's checks or the view's query may need the collation of an enum.
+  if (!key.starts_with(kInternalPrefix)) load_enums();
   const std::vector<Row> columns = run_pragma(connection_, "table_xinfo", key);
   if (columns.empty()) return nullptr;
   Table table{.name = key};
@@ -194,21 +209,70 @@ const UserAccount* SchemaCache::find_user(const std::string& name) {
   return &users_.emplace(name, std::move(account)).first->second;
 }
 
-const std::vector<CatalogClass>& SchemaCache::get_table_classes(const std::string& name) {
-  const std::string key = to_lower_case(name);
-  if (const auto found = table_classes_.find(key); found != table_classes_.end()) return found->second;
-  try {
-    std::vector<SchemaObject> objects;
-    for (const Row& row : connection_.run_query(
-             R"(SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE tbl_name COLLATE NOCASE =
-                  (SELECT tbl_name FROM sqlite_schema WHERE type <> 'trigger' AND name = ?1 COLLATE NOCASE))",
-             {key})) {
-      objects.push_back(make_schema_object(row));
-    }
-    return table_classes_[key] = load_catalog_classes(*this, objects);
-  } catch (const SqlException&) {
-    return table_classes_[key];
+std::vector<SchemaObject> SchemaCache::list_table_objects(const std::string& table) {
+  std::vector<SchemaObject> objects;
+  for (const Row& row : connection_.run_query("SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE", {table})) {
+    if (!get_text(row[1]).starts_with(kInternalPrefix)) objects.push_back(make_schema_object(row));
   }
+  return objects;
+}
+
+const TableKeys& SchemaCache::get_table_keys(const std::string& name) {
+  const std::string key = to_lower_case(name);
+  if (const auto found = table_keys_.find(key); found != table_keys_.end()) return found->second;
+  const std::vector<Row> tables = connection_.run_query("SELECT tbl_name FROM sqlite_schema WHERE type IN ('table', 'index') AND name = ?1 COLLATE NOCASE", {key});
+  TableKeys keys;
+  for (const SchemaObject& object : tables.empty() ? std::vector<SchemaObject>() : list_table_objects(get_text(tables[0][0]))) {
+    if (object.type == "table") {
+      keys.table = parse_stored_table(object.sql);
+      keys.name = split_stored_name(*this, keys.table.name).name;
+      name_constraints(keys.table, keys.name);
+    } else if (object.sql.starts_with("CREATE UNIQUE")) {
+      StoredConstraint& index = keys.table.constraints.emplace_back(
+          ConstraintKind::kUnique, split_stored_name(*this, fold_stored_name(object.name, object.sql)).name);
+      std::ranges::transform(parse_index_body(get_index_body(object.sql)).keys, std::back_inserter(index.columns), &IndexKey::column);
+    }
+  }
+  return table_keys_[key] = std::move(keys);
+}
+
+const Catalog& SchemaCache::get_catalog() {
+  if (catalog_ == nullptr) catalog_ = std::make_unique<const Catalog>(*this, store_.list_entries());
+  return *catalog_;
+}
+
+std::shared_ptr<IndexedRows> SchemaCache::get_system_rows(const CatalogContext& context, const SystemTable& table) {
+  if (!std::ranges::equal(context.settings, system_row_settings_)) {
+    system_rows_.clear();
+    system_row_settings_.assign(context.settings.begin(), context.settings.end());
+  }
+  std::shared_ptr<IndexedRows>& rows = system_rows_[&table];
+  if (rows == nullptr) rows = std::make_shared<IndexedRows>(SystemRows(context, table));
+  return rows;
+}
+
+const EnumType* SchemaCache::find_enum(Type type) {
+  load_enums();
+  const auto found = enums_.find(type);
+  return found != enums_.end() && !found->second.name.empty() ? &found->second : nullptr;
+}
+
+void SchemaCache::load_enums() {
+  if (std::exchange(has_current_enums_, true)) return;
+  absl::Cleanup repeat_after_error = [&] { has_current_enums_ = false; };
+  for (auto& [type, definition] : enums_) definition = {};
+  for (const CatalogEntry& entry : store_.list_enums()) {
+    const auto type = static_cast<Type>(entry.oid);
+    const auto [definition, is_new] = enums_.try_emplace(type);
+    definition->second.name = entry.name;
+    for (const CatalogEntry& label : store_.list_children(entry.oid)) definition->second.positions[label.name] = label.number;
+    if (is_new && sqlite3_create_collation(connection_.get_handle(), format_enum_name(type).c_str(), SQLITE_UTF8,
+                                           &definition->second, compare_labels) != SQLITE_OK) {
+      enums_.erase(definition);
+      throw std::bad_alloc();
+    }
+  }
+  std::move(repeat_after_error).Cancel();
 }
 
 bool SchemaCache::may_objects_name_schema_table() {
@@ -221,7 +285,11 @@ bool SchemaCache::may_objects_name_schema_table() {
 
 void SchemaCache::clear() {
   may_objects_name_schema_table_.reset();
-  table_classes_.clear();
+  table_keys_.clear();
+  store_.clear();
+  catalog_.reset();
+  system_rows_.clear();
+  has_current_enums_ = false;
   referring_tables_.clear();
   schema_rowids_.clear();
   tables_.clear();
@@ -247,17 +315,6 @@ std::vector<Row> run_pragma(Connection& connection, std::string_view pragma, std
 
 bool may_name_schema_table(std::string_view text) {
   return to_lower_case(text).find("sqlite_") != std::string::npos;
-}
-
-std::string parse_relation_name(std::string_view text) {
-  try {
-    TokenCursor cursor(text);
-    const std::string name = read_object_name(cursor);
-    cursor.expect_end();
-    return to_lower_case(name);
-  } catch (const SqlException&) {
-    throw SqlException(sqlstate::kUndefinedTable, fmt::format("relation \"{:.200}\" does not exist", text));
-  }
 }
 
 bool is_sequence_name(std::string_view name) {

@@ -4,7 +4,10 @@
 
 #include <map>
 
-#include "dialect/catalog/catalog_model.h"
+#include "dialect/catalog/enums.h"
+#include "dialect/catalog/source_text.h"
+#include "sql/schema/catalog_store.h"
+#include "sql/schema/indexed_rows.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/schema.h"
 #include "sql/schema/table_traits.h"
@@ -26,6 +29,12 @@ struct SequenceState {
   int64_t offset = 0;
 };
 
+// What names the constraint of a violation.
+struct TableKeys {
+  std::string name;   // Without its schema.
+  StoredTable table;  // Its constraints have their names, and include one for each unique index.
+};
+
 // By the counter in the column's default.
 using SequenceChanges = std::map<std::string, SequenceState>;
 
@@ -40,6 +49,18 @@ class SchemaCache final : public Schema {
   std::vector<std::vector<IndexColumn>> list_index_keys(const std::string& table) override;
   std::vector<SchemaObject> list_objects() override;
   std::string make_sequence_name() override;
+  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds, const std::string& name) override {
+    return store_.find_entry(kinds, name);
+  }
+  const EnumType* find_enum(Type type) override;
+
+  CatalogStore& get_store() { return store_; }
+  // Reads the whole schema once.
+  const Catalog& get_catalog();
+  std::shared_ptr<IndexedRows> get_system_rows(const CatalogContext& context, const SystemTable& table);
+
+  // The rows of sqlite_schema of a table or a view, and of its indexes and triggers.
+  std::vector<SchemaObject> list_table_objects(const std::string& table);
 
   const TableTraits& get_traits(const std::string& table);
   // The other tables that have a foreign key to `table`.
@@ -56,8 +77,8 @@ class SchemaCache final : public Schema {
   // Unlike the other names, a user's is case-sensitive.
   const UserAccount* find_user(const std::string& name);
 
-  // The table and all its indexes, given the name of one of them. Empty if the catalog cannot describe it.
-  const std::vector<CatalogClass>& get_table_classes(const std::string& name);
+  // Given the name of a table or of one of its indexes. Its name is empty if there is none.
+  const TableKeys& get_table_keys(const std::string& name);
 
   // Whether may_name_schema_table holds for the definition of any object, such as a view.
   bool may_objects_name_schema_table();
@@ -66,6 +87,8 @@ class SchemaCache final : public Schema {
   void clear();
 
  private:
+  // Also registers the collation of each new one.
+  void load_enums();
   // Returns the row of `name`, without the name, from an internal table that may not exist yet.
   std::optional<Row> find_internal_row(std::string_view table, std::string_view columns,
                                        const std::string& name);
@@ -78,7 +101,14 @@ class SchemaCache final : public Schema {
   absl::node_hash_map<std::string, SequenceState> sequence_states_;
   absl::node_hash_map<std::string, ProcedureDetails> procedures_;
   absl::node_hash_map<std::string, UserAccount> users_;
-  absl::node_hash_map<std::string, std::vector<CatalogClass>> table_classes_;
+  absl::node_hash_map<std::string, TableKeys> table_keys_;
+  CatalogStore store_{connection_, *this};
+  std::unique_ptr<const Catalog> catalog_;
+  std::map<const SystemTable*, std::shared_ptr<IndexedRows>> system_rows_;
+  std::vector<SessionSetting> system_row_settings_;  // Those for which `system_rows_` hold.
+  // Collations point to these, so clear keeps them.
+  std::map<Type, EnumType> enums_;
+  bool has_current_enums_ = false;
   absl::node_hash_map<std::string, std::vector<std::string>> referring_tables_;
   // The rowids in sqlite_schema of the tables and views that list_objects has seen. That table has no index,
   // so a find_table for each of them would otherwise take quadratic time.
@@ -103,9 +133,6 @@ std::vector<Row> run_pragma(Connection& connection, std::string_view pragma, std
 
 // False if `text` certainly does not name sqlite_schema or its alias.
 bool may_name_schema_table(std::string_view text);
-
-// Returns the lower-case name in a text such as 'public."T"'.
-std::string parse_relation_name(std::string_view text);
 
 // Whether make_sequence_name could have returned `name`.
 bool is_sequence_name(std::string_view name);

@@ -34,8 +34,8 @@ void store_definition(TransactionContext& context, const SchemaObject& object, c
 
 SchemaObject load_table_object(TransactionContext& context, const std::string& name) {
   const std::vector<Row> rows = context.connection.run_query(
-      "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?1", {name});
-  return {"table", name, name, get_text(rows.at(0)[0])};
+      "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND name = ?1 COLLATE NOCASE", {name});
+  return {"table", get_text(rows.at(0)[0]), get_text(rows[0][0]), get_text(rows[0][1])};
 }
 
 }  // namespace quorate::sql

@@ -279,14 +279,15 @@ void check_truncate(SchemaCache& schema, const std::string& table) {
     throw_unsupported("TRUNCATE of a table that has a trigger and refers to itself with ON DELETE SET",
                       "Use DELETE, which runs the action and its triggers.");
   }
-  if (const std::vector<std::string> children = schema.list_referring_tables(table); !children.empty()) {
-    throw SqlException(Error{
-        .sqlstate = sqlstate::kFeatureNotSupported,
-        .message = "cannot truncate a table referenced in a foreign key constraint",
-        .detail = fmt::format(R"(Table "{}" references "{}".)", children.front(), table),
-        .hint =
-            "CASCADE to other tables is not supported. Use DELETE, which runs the foreign key's action."});
-  }
+  if (const std::vector<std::string> children = schema.list_referring_tables(table); !children.empty())
+    throw_referenced_truncation(table, children.front());
+}
+
+void throw_referenced_truncation(const std::string& table, const std::string& child) {
+  throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                           .message = "cannot truncate a table referenced in a foreign key constraint",
+                           .detail = fmt::format(R"(Table "{}" references "{}".)", child, table),
+                           .hint = "Truncate both tables in one statement, or use CASCADE."});
 }
 
 }  // namespace quorate::sql

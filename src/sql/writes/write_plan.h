@@ -22,4 +22,6 @@ WritePlan plan_write(SchemaCache& schema, std::string_view text, std::span<const
 // Throws unless deleting all rows of `table` has the effect of PostgreSQL's TRUNCATE.
 void check_truncate(SchemaCache& schema, const std::string& table);
 
+[[noreturn]] void throw_referenced_truncation(const std::string& table, const std::string& child);
+
 }  // namespace quorate::sql

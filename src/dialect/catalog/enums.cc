@@ -1,0 +1,29 @@
+#include "dialect/catalog/enums.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/catalog/object_names.h"
+#include "dialect/functions/text.h"
+
+namespace quorate::sql {
+
+void check_label(Schema& schema, Type type, const std::string& text) {
+  const EnumType* definition = schema.find_enum(type);
+  if (definition == nullptr)
+    throw SqlException(sqlstate::kUndefinedObject, fmt::format("there is no type with OID {}", get_type_oid(type)));
+  if (definition->positions.contains(text)) return;
+  throw SqlException(sqlstate::kInvalidTextRepresentation,
+                     fmt::format("invalid input value for enum {}: {}", definition->name, quote_for_message(text)));
+}
+
+std::string format_written_type(Schema& schema, const DeclaredType& type) {
+  if (type.type == Type::kUnknown) return "";
+  if (type.type == Type::kChar && type.length < 0) return "bpchar";
+  if (!is_enum_type(type.type)) return format_type_name(type);
+  const QualifiedName name = split_stored_name(schema, schema.find_enum(type.type)->name);
+  // A built-in type would hide the unqualified name.
+  return name.format_text(/*qualifies_public=*/parse_written_type(name.name).type != Type::kUnknown);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,221 @@
+#include "sql/schema/definition_sources.h"
+
+#include <fmt/ranges.h>
+
+#include "dialect/catalog/source_text.h"
+#include "dialect/resolve/view_summary.h"
+#include "dialect/syntax/identifiers.h"
+#include "dialect/syntax/parser.h"
+#include "dialect/syntax/table_names.h"
+#include "sql/schema/definition_checks.h"
+#include "sql/schema/definition_support.h"
+#include "sql/schema/sequence_definition.h"
+#include "sql/schema/stored_definition.h"
+#include <ranges>
+
+namespace quorate::sql {
+namespace {
+
+using enum ObjectKind;
+
+// `definition` is the client's, and has the last columns and the last checks that have been added to `table`.
+void record_table_parts(TransactionContext& context, const CatalogEntry& table, const StoredTable& definition, bool has_rows) {
+  CatalogStore& store = context.schema.get_store();
+  std::vector<CatalogEntry> columns = store.list_children(table.oid, kColumn);
+  for (size_t index = columns.size() - definition.columns.size(); const StoredColumn& column : definition.columns) {
+    CatalogEntry& entry = columns[index++];
+    if (has_rows) entry.properties[property::kAdded];
+    if (has_rows || !column.default_sql.empty() || !column.generated_sql.empty())
+      record_source(context, entry, column.default_sql + column.generated_sql);
+    if (column.is_identity) configure_identity(context, entry, column.sequence_options);
+  }
+  // The new checks have the highest OIDs.
+  StoredTable stored = parse_stored_table(load_table_object(context, table.name).sql);
+  name_constraints(stored, split_stored_name(context.schema, table.name).name);
+  std::vector<CatalogEntry> checks = store.list_children(table.oid, kConstraint);
+  std::erase_if(checks, [&](const CatalogEntry& entry) {
+    return std::ranges::none_of(stored.constraints, [&](const StoredConstraint& constraint) {
+      return constraint.kind == ConstraintKind::kCheck && constraint.name == entry.name;
+    });
+  });
+  for (const StoredConstraint& constraint : std::views::reverse(definition.constraints)) {
+    if (constraint.kind != ConstraintKind::kCheck || checks.empty()) continue;
+    record_source(context, checks.back(), constraint.condition_sql);
+    checks.pop_back();
+  }
+}
+
+// A reference to a table in the FROM clause of a view's source.
+struct SourceReference {
+  TokenRange range;
+  bool has_alias = false;
+  bool has_column_list = false;
+};
+
+// Returns nothing if a common table may hide `table`.
+std::optional<std::vector<SourceReference>> list_references(const TokenCursor& cursor, const QualifiedName& table) {
+  if (list_common_table_names(cursor.get_text()).contains(to_lower(table.name))) return std::nullopt;
+  std::vector<SourceReference> references;
+  for (const uint32_t index : list_source_indexes(cursor)) {
+    const bool has_schema = cursor.get_token(index - 1).is(".");
+    if (!equals_ignoring_case(unquote_token(cursor.get_token(index)), table.name) ||
+        !equals_ignoring_case(has_schema ? unquote_token(cursor.get_token(index - 2)) : "public", table.schema))
+      continue;
+    const Token& next = cursor.get_token(index + 1);
+    const bool has_alias = next.is("AS") || (next.is_identifier() && !is_reserved_word(next) &&
+        !next.is_any({"NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "WINDOW", "OFFSET", "FETCH", "FOR", "INDEXED"}));
+    references.push_back({{has_schema ? index - 2 : index, index + 1}, has_alias,
+                          has_alias && cursor.get_token(index + (next.is("AS") ? 3 : 2)).is("(")});
+  }
+  return references;
+}
+
+// Replaces each reference to `table` in the sources of views by the result of `replace`, under the table's
+// name. That takes the source, and returns the empty text to leave it. A view that cannot follow becomes opaque.
+void replace_view_references(TransactionContext& context, const std::string& table, bool keeps_positions,
+                             absl::FunctionRef<std::string(const std::string&)> replace) {
+  const QualifiedName name = split_stored_name(context.schema, table);
+  for (CatalogEntry& view : context.schema.get_store().list_children(0, kView)) {
+    if (!list_source_names(view.source).contains(to_lower(name.name))) continue;
+    const TokenCursor cursor(view.source);
+    const auto references = list_references(cursor, name);
+    const std::string replacement = replace(view.source);
+    std::vector<TextEdit> edits;
+    bool is_opaque = !references && !replacement.empty();
+    for (const SourceReference& reference : references.value_or(std::vector<SourceReference>())) {
+      is_opaque |= reference.has_column_list && !keeps_positions;
+      if (!replacement.empty())
+        edits.push_back({reference.range, replacement + (reference.has_alias ? "" : " " + format_identifier(name.name))});
+    }
+    view.source = is_opaque ? "" : apply_text_edits(cursor, edits);
+    context.schema.get_store().update_entry(view);
+  }
+}
+
+bool reads_all_columns(std::string_view query) {
+  return has_token(query, [](const Token& token, const Token& next) {
+    return token.is("NATURAL") || (token.is_any({"SELECT", "DISTINCT", "ALL", ",", "."}) && next.is("*"));
+  });
+}
+
+// A trigger has too many places for a name, such as the lists of INSERT and UPDATE.
+void discard_trigger_sources(TransactionContext& context, const std::string& table, const std::string& column) {
+  for (const SchemaObject& object : context.schema.list_objects()) {
+    if (object.type != "trigger" || !mentions_name(object, table)) continue;
+    CatalogEntry trigger = context.schema.get_store().find_entry({kTrigger}, object.name).value();
+    if (!column.empty() && !has_name(trigger.source, column)) continue;
+    trigger.source.clear();
+    context.schema.get_store().update_entry(trigger);
+  }
+}
+
+}  // namespace
+
+void record_source(TransactionContext& context, CatalogEntry entry, std::string_view source) {
+  entry.source = source;
+  entry.properties.erase(property::kTimeZone);
+  if (!context.time_zone.empty() && contains_character(source, '\'')) entry.properties[property::kTimeZone] = context.time_zone;
+  context.schema.get_store().update_entry(entry);
+}
+
+void record_new_object(TransactionContext& context, const SchemaObject& object, std::string_view text) {
+  CatalogStore& store = context.schema.get_store();
+  const CatalogEntry relation = store.synchronize_relation(object.table_name);
+  // The text of an imported object has SQLite's meaning.
+  if (context.inputs.is_import()) return;
+  if (object.type == "table") return record_table_parts(context, relation, parse_stored_table(text), /*has_rows=*/false);
+  if (object.type == "view") return record_source(context, relation, get_view_query(text));
+  const bool is_index = object.type == "index";
+  record_source(context, store.find_child(relation.oid, is_index ? kIndex : kTrigger, object.name).value(),
+                is_index ? get_index_body(text) : text);
+}
+
+void record_added_column(TransactionContext& context, const std::string& table, std::string_view text) {
+  const bool has_rows = !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty();
+  record_table_parts(context, context.schema.get_store().synchronize_relation(table), parse_table_element(text), has_rows);
+}
+
+void follow_table_rename(TransactionContext& context, const std::string& table, const QualifiedName& new_name) {
+  replace_view_references(context, table, /*keeps_positions=*/true, [&](const std::string&) { return new_name.format_text(); });
+  discard_trigger_sources(context, table, "");
+}
+
+void follow_column_change(TransactionContext& context, const CatalogEntry& table, const std::string& column,
+                          const std::string& new_name) {
+  const std::vector<CatalogEntry> children = context.schema.get_store().list_children(table.oid);
+  const bool is_added = !context.schema.get_store().find_child(table.oid, kColumn, column);
+  // A subquery presents the table with the columns and the names that the view knows.
+  replace_view_references(context, table.name, /*keeps_positions=*/false, [&](const std::string& source) -> std::string {
+    const bool reads_all = reads_all_columns(source);
+    if ((new_name.empty() && !is_added) || !(reads_all || has_name(source, column) || has_name(source, new_name))) return "";
+    std::vector<std::string> items;
+    for (const CatalogEntry& entry : children) {
+      if (entry.kind != kColumn || !(reads_all || has_name(source, entry.name))) continue;
+      items.push_back((equals_ignoring_case(entry.name, column) ? format_identifier(new_name) + " AS " : "") + format_identifier(entry.name));
+    }
+    return fmt::format("(SELECT {} FROM {})", items.empty() ? "1" : fmt::to_string(fmt::join(items, ", ")),
+                       split_stored_name(context.schema, table.name).format_text());
+  });
+  if (new_name.empty()) return;
+  discard_trigger_sources(context, table.name, column);
+  for (CatalogEntry entry : children) {
+    if ((entry.kind != kColumn && entry.kind != kConstraint && entry.kind != kIndex) || !reads_column(entry.source, column)) continue;
+    entry.source = rename_column_references(entry.source, column, new_name);
+    context.schema.get_store().update_entry(entry);
+  }
+}
+
+std::vector<SchemaObject> list_column_users(TransactionContext& context, const std::string& table, const std::string& column) {
+  std::vector<SchemaObject> objects = context.schema.list_objects();
+  std::erase_if(objects, [&](const SchemaObject& object) {
+    if (!mentions_name(object, table)) return true;
+    const TriggerTargets targets = find_trigger_targets(object, table);
+    return !targets.has_positional_insert && !targets.columns.contains(to_lower(column)) &&
+           std::ranges::none_of(find_column_accesses(context, object).value_or(std::vector<ColumnAccess>()), [&](const ColumnAccess& access) {
+             return equals_ignoring_case(access.table, table) && equals_ignoring_case(access.column, column);
+           });
+  });
+  return objects;
+}
+
+void retranslate_objects(TransactionContext& context, std::span<const SchemaObject> objects, std::string_view change) {
+  for (const SchemaObject& object : objects) {
+    const bool is_view = object.type == "view";
+    const CatalogEntry entry = context.schema.get_store().find_entry({is_view ? kView : kTrigger}, object.name).value();
+    if (entry.source.empty()) throw_dependent_error(change, object.type, object.name);
+    const TimeZoneScope time_zone(get_source_zone(entry));
+    if (!is_view) {
+      store_definition(context, object, translate_generated_definition(context, entry.source).text);
+      check_new_object(context, object);
+      continue;
+    }
+    std::vector<std::string> names;
+    std::ranges::transform(context.schema.find_table(object.name)->columns, std::back_inserter(names), &TableColumn::name);
+    replace_view(context, object, fmt::format("CREATE VIEW {} ({}) AS {}", split_stored_name(context.schema, entry.name).format_text(),
+                                              quote_identifiers(names), entry.source));
+  }
+}
+
+void replace_view(TransactionContext& context, const SchemaObject& view, const std::string& text) {
+  const auto list_columns = [&] {
+    return parse_view_summary(context.schema.find_table(view.name)->view_sql).value_or(ViewSummary()).columns;
+  };
+  const ResolvedColumns old_columns = list_columns();
+  store_definition(context, view, translate_generated_definition(context, text).text);
+  check_new_object(context, view);
+  // The translations of its readers rely on these properties.
+  const auto get_properties = [](const ResolvedColumn& column) {
+    const ValueType& type = column.type;
+    return std::tuple(type.declared, type.is_stored_form, type.is_not_null, type.typing);
+  };
+  ResolvedColumns new_columns = list_columns();
+  new_columns.resize(old_columns.size());
+  if (std::ranges::equal(old_columns, new_columns, {}, get_properties, get_properties)) return;
+  std::vector<SchemaObject> readers = context.schema.list_objects();
+  std::erase_if(readers, [&](const SchemaObject& object) {
+    return object.type == "view" ? !reads_relation(object, view.name) : !mentions_name(object, view.name);
+  });
+  retranslate_objects(context, readers, fmt::format("change view \"{}\"", view.name));
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,33 @@
+// What the statements that change the schema share. Call these inside Connection::run_as_ddl.
+#pragma once
+
+#include "dialect/syntax/token_cursor.h"
+#include "sql/plan_cache.h"
+
+namespace quorate::sql {
+
+// Reads a name with an optional schema.
+QualifiedName read_qualified_name(TokenCursor& cursor);
+// Reads an optional CASCADE or RESTRICT. Returns whether it is the former.
+bool read_cascade(TokenCursor& cursor);
+// Accepts "OWNER TO name", which has no effect because objects have no owner.
+bool accept_owner_change(TokenCursor& cursor);
+
+// A table, a view, an index, a key or a sequence.
+std::optional<CatalogEntry> find_relation_entry(TransactionContext& context, const std::string& name);
+// Throws 42P01 if there is none, and 42809 if it has none of `kinds`.
+CatalogEntry get_relation_entry(TransactionContext& context, const std::string& name, std::initializer_list<ObjectKind> kinds);
+// Throws 42703.
+CatalogEntry get_column_entry(TransactionContext& context, const CatalogEntry& relation, const std::string& column);
+// Such as "table".
+std::string_view describe_kind(ObjectKind kind);
+// Throws 42P07 if a relation has the name, and as check_new_name does.
+void check_relation_name_free(TransactionContext& context, const QualifiedName& name);
+
+// Translates or runs a statement that the client did not write, so that its errors have no position.
+Translation translate_generated_definition(TransactionContext& context, const std::string& text);
+// `text` is in SQLite's dialect. It fires no trigger, and checks no foreign key.
+void run_unchecked_write(TransactionContext& context, const std::string& text);
+void remove_error_position(absl::FunctionRef<void()> action);
+
+}  // namespace quorate::sql

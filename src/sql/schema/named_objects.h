@@ -1,0 +1,17 @@
+// The statements that change only the catalog. Call these inside Connection::run_as_ddl, with `cursor` at the
+// statement's first token.
+#pragma once
+
+#include "dialect/syntax/token_cursor.h"
+#include "sql/transaction_context.h"
+
+namespace quorate::sql {
+
+void create_schema(TransactionContext& context, TokenCursor& cursor);
+void alter_schema(TransactionContext& context, TokenCursor& cursor);
+void create_enum(TransactionContext& context, TokenCursor& cursor);
+void alter_enum(TransactionContext& context, TokenCursor& cursor);
+void create_extension(TransactionContext& context, TokenCursor& cursor);
+void set_comment(TransactionContext& context, TokenCursor& cursor);
+
+}  // namespace quorate::sql

@@ -1,0 +1,186 @@
+#include "sql/schema/object_drop.h"
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/resolve/view_summary.h"
+#include "sql/schema/definition_support.h"
+#include "sql/schema/dependents.h"
+#include "sql/schema/sequence_definition.h"
+#include "sql/schema/sqlite_definition.h"
+#include "sql/schema/table_columns.h"
+#include "sql/schema/table_constraints.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum ObjectKind;
+
+// Drops the objects of one statement. They may depend on each other.
+class Dropper {
+ public:
+  Dropper(TransactionContext& context, std::vector<CatalogEntry> targets, bool cascades)
+      : context_(context), store_(context.schema.get_store()), targets_(std::move(targets)), cascades_(cascades) {}
+
+  void drop_targets() {
+    for (const CatalogEntry& target : targets_) drop_entry(target);
+  }
+
+ private:
+  void drop_entry(const CatalogEntry& entry) {
+    // An earlier object may have taken it along.
+    if (!store_.find_entry({entry.kind}, entry.name)) return;
+    const std::string change = fmt::format(R"(drop {} "{}")", describe_kind(entry.kind), entry.name);
+    switch (entry.kind) {
+      case kTable:
+      case kView:
+        release_relation(entry, change);
+        break;
+      case kIndex:
+        release_index(entry, change);
+        break;
+      case kSequence:
+        if (entry.has_property(property::kIdentity))
+          throw SqlException(kDependentObjectsStillExist, fmt::format("cannot {} because an identity column requires it", change));
+        release_sequence(context_, entry, change, cascades_);
+        break;
+      case kEnum:
+        release_enum(entry, change);
+        break;
+      case kSchema:
+        release_schema(entry, change);
+        break;
+      default:
+        break;
+    }
+    if (const std::optional<SchemaObject> object = find_object(entry)) run_sqlite_drop(context_, *object);
+    store_.remove_entry(entry);
+    context_.schema.clear();
+  }
+
+  std::optional<SchemaObject> find_object(const CatalogEntry& entry) const {
+    for (SchemaObject& object : context_.schema.list_objects()) {
+      if (object.type == describe_kind(entry.kind) && equals_ignoring_case(object.name, entry.name)) return std::move(object);
+    }
+    return std::nullopt;
+  }
+
+  void check_may_drop(const std::string& change, std::string_view type, const std::string& name) const {
+    if (!cascades_ && find_by_name(targets_, name) == nullptr) throw_dependent_error(change, type, name);
+  }
+
+  void drop_dependent(const std::string& change, ObjectKind kind, const std::string& name) {
+    check_may_drop(change, describe_kind(kind), name);
+    if (const std::optional<CatalogEntry> entry = store_.find_entry({kind}, name)) drop_entry(*entry);
+  }
+
+  void release_relation(const CatalogEntry& relation, const std::string& change) {
+    // An earlier release's views may read each other.
+    if (!visited_oids_.insert(relation.oid).second) return;
+    for (const SchemaObject& object : context_.schema.list_objects()) {
+      if (object.type == "view" && !equals_ignoring_case(object.name, relation.name) && reads_relation(object, relation.name))
+        drop_dependent(change, kView, object.name);
+    }
+    if (relation.kind != kTable) return;
+    for (const auto& [child, key] : list_key_references(context_, relation.name)) {
+      if (equals_ignoring_case(child, relation.name)) continue;
+      check_may_drop(change, "table", child);
+      drop_constraint(context_, child, key.name, /*cascades=*/false);
+    }
+    for (const CatalogEntry& sequence : store_.list_children(relation.oid, kSequence))
+      release_sequence(context_, sequence, change, cascades_, &relation);
+  }
+
+  void release_index(const CatalogEntry& index, const std::string& change) {
+    const SchemaObject object = find_object(index).value();
+    if (const auto columns = find_unique_columns(object))
+      release_unique_key(context_, object.table_name, *columns, /*is_primary=*/false, change, cascades_);
+  }
+
+  void release_enum(const CatalogEntry& entry, const std::string& change) {
+    const auto type = static_cast<Type>(entry.oid);
+    for (const SchemaObject& object : context_.schema.list_objects()) {
+      const ResolvedColumns results = object.type == "view" ? parse_view_summary(object.sql).value_or(ViewSummary()).columns : ResolvedColumns();
+      if ((object.type == "view" && object.sql.find(format_enum_name(type)) != std::string::npos) ||
+          std::ranges::count(results, type, [](const ResolvedColumn& column) { return column.type.declared.type; }) != 0)
+        drop_dependent(change, kView, object.name);
+    }
+    for (const CatalogEntry& table : store_.list_children(0, kTable)) {
+      for (const TableColumn& column : std::vector(context_.schema.find_table(table.name)->columns)) {
+        if (column.type.type != type) continue;
+        check_may_drop(change, "table", table.name);
+        drop_column(context_, table, column.name, cascades_);
+      }
+    }
+  }
+
+  void release_schema(const CatalogEntry& schema, const std::string& change) {
+    for (const CatalogEntry& entry : store_.list_children(0)) {
+      if (entry.kind != kSchema && entry.kind != kUser && entry.kind != kProcedure &&
+          split_stored_name(context_.schema, entry.name).schema == schema.name)
+        drop_dependent(change, entry.kind, entry.name);
+    }
+  }
+
+  TransactionContext& context_;
+  CatalogStore& store_;
+  const std::vector<CatalogEntry> targets_;
+  const bool cascades_;
+  std::set<int64_t> visited_oids_;
+};
+
+ObjectKind get_dropped_kind(const Token& keyword) {
+  for (const ObjectKind kind : {kTable, kView, kIndex, kTrigger, kSequence, kEnum}) {
+    if (keyword.is(describe_kind(kind))) return kind;
+  }
+  return kSchema;
+}
+
+// Returns nothing if `if_exists` skips it.
+std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind kind, const std::string& name, bool if_exists) {
+  if (kind == kSchema && name == kPublicSchema)
+    throw SqlException(sqlstate::kFeatureNotSupported, "dropping the schema public is not supported");
+  if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry({kind}, name)) return entry;
+  if (const std::optional<CatalogEntry> other = kind == kTrigger || kind == kEnum || kind == kSchema ? std::nullopt : find_relation_entry(context, name)) {
+    if (kind != kIndex || other->kind != kKey) return get_relation_entry(context, name, {kind});
+    throw SqlException(Error{.sqlstate = kDependentObjectsStillExist,
+                             .message = fmt::format("cannot drop index {} because a constraint requires it", quote_for_message(name)),
+                             .hint = "Use ALTER TABLE ... DROP CONSTRAINT."});
+  }
+  if (if_exists) return std::nullopt;
+  const bool is_relation = kind == kTable || kind == kView || kind == kSequence;
+  throw SqlException(is_relation ? sqlstate::kUndefinedTable : kind == kSchema ? sqlstate::kInvalidSchemaName : sqlstate::kUndefinedObject,
+                     fmt::format("{} {} does not exist", describe_kind(kind), quote_for_message(name)));
+}
+
+}  // namespace
+
+void drop_objects(TransactionContext& context, TokenCursor& cursor) {
+  cursor.expect_token("DROP");
+  const ObjectKind kind = get_dropped_kind(cursor.read_token());
+  if (kind == kIndex) cursor.accept_token("CONCURRENTLY");
+  const bool if_exists = cursor.accept_sequence({"IF", "EXISTS"});
+  std::vector<CatalogEntry> targets;
+  do {
+    const std::string name = read_qualified_name(cursor).get_stored_name();
+    std::optional<CatalogEntry> target = find_target(context, kind, name, if_exists);
+    // The names of triggers are unique in the database, so the table only has to match.
+    if (kind == kTrigger && cursor.accept_token("ON")) {
+      const std::optional<CatalogEntry> table = find_relation_entry(context, read_qualified_name(cursor).get_stored_name());
+      if (target && (!table || table->oid != target->parent_oid)) target.reset();
+      if (!target && !if_exists)
+        throw SqlException(sqlstate::kUndefinedObject, fmt::format("the table has no trigger {}", quote_for_message(name)));
+    }
+    if (target) targets.push_back(std::move(*target));
+  } while (cursor.accept_token(","));
+  const bool cascades = read_cascade(cursor);
+  cursor.expect_end();
+  Dropper(context, std::move(targets), cascades).drop_targets();
+}
+
+void drop_dependent_object(TransactionContext& context, const SchemaObject& object) {
+  if (auto entry = context.schema.get_store().find_entry({object.type == "view" ? kView : kTrigger}, object.name))
+    Dropper(context, {std::move(*entry)}, /*cascades=*/true).drop_targets();
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "dialect/syntax/token_cursor.h"
+#include "sql/transaction_context.h"
+
+namespace quorate::sql {
+
+// Runs ALTER TABLE, VIEW, INDEX or SEQUENCE, inside Connection::run_as_ddl. `cursor` is at its first token.
+void alter_relation(TransactionContext& context, TokenCursor& cursor);
+
+}  // namespace quorate::sql

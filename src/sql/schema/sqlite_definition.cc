@@ -1,0 +1,121 @@
+#include "sql/schema/sqlite_definition.h"
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/signatures/volatility.h"
+#include "sql/request_ids/former_tables.h"
+#include "sql/schema/alteration_check.h"
+#include "sql/schema/constraint_change.h"
+#include "sql/schema/definition_checks.h"
+#include "sql/schema/definition_sources.h"
+#include "sql/schema/definition_support.h"
+#include "sql/schema/dropped_columns.h"
+#include "sql/schema/name_checks.h"
+#include "sql/schema/stored_definition.h"
+#include "sql/schema/table_storage.h"
+#include "sql/writes/reference_check.h"
+
+namespace quorate::sql {
+namespace {
+
+// The SET clause that gives existing rows their value of the last column, which has just been added. Empty if
+// SQLite supplies that value when it reads a row, as for a constant default.
+std::string format_column_assignment(TransactionContext& context, const Table& table) {
+  Connection& connection = context.connection;
+  const TableColumn& column = table.columns.back();
+  if (column.is_generated) {
+    if (run_pragma(connection, "table_xinfo", table.name).back()[kColumnHidden] == Value(kVirtualColumn))
+      return "";
+    return fmt::format(
+        "{0} = {0}",
+        quote_identifier(std::ranges::find(table.columns, false, &TableColumn::is_generated)->name));
+  }
+  if (column.default_expression.empty()) return "";
+  const std::string name = quote_identifier(column.name);
+  // The expression may end in a line comment.
+  const std::string value = fmt::format("({}\n)", column.default_expression);
+  const std::vector<Row> rows =
+      connection.run_query(fmt::format("SELECT {} FROM {} LIMIT 1", name, quote_identifier(table.name)));
+  if (rows.empty() || rows[0][0] != Value()) return "";
+  const bool is_null = find_volatility(value, context.schema) == Volatility::kNone &&
+                       connection.run_query("SELECT " + value)[0][0] == Value();
+  return is_null ? "" : fmt::format("{} = {}", name, value);
+}
+
+void complete_added_column(TransactionContext& context, const SchemaObject& old_table, std::span<const ForeignKey> earlier_keys,
+                           const std::string& constraints) {
+  const std::string& name = old_table.name;
+  check_new_object(context, old_table);
+  if (const std::string assignment = format_column_assignment(context, *context.schema.find_table(name)); !assignment.empty())
+    run_unchecked_write(context, fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {}", quote_identifier(name), assignment));
+  check_added_column(context, old_table);
+  if (!constraints.empty()) append_constraints(context, name, constraints);
+  check_foreign_keys(context, name, earlier_keys);
+  if (const TableColumn& column = context.schema.find_table(name)->columns.back();
+      column.is_generated || !column.default_expression.empty()) {
+    check_column_references(context, name, column.name);
+  }
+}
+
+// SQLite knows no key or sequence by its name. Returns false if IF NOT EXISTS skips the statement.
+bool check_created_name(TransactionContext& context, const Translation& translation) {
+  const std::optional<CatalogEntry> entry =
+      context.schema.get_store().find_entry({ObjectKind::kKey, ObjectKind::kSequence}, translation.created_name);
+  if (!entry || context.inputs.is_import()) return true;
+  if (translation.is_conditional) return false;
+  throw SqlException(sqlstate::kDuplicateTable, fmt::format("relation {} already exists", quote_for_message(entry->name)));
+}
+
+}  // namespace
+
+bool create_object(TransactionContext& context, StatementPlan& plan) {
+  const size_t earlier_count = context.schema.list_objects().size();
+  CompiledStatement& statement = plan.compile(context);
+  if (plan.get_parsed().verb != "CREATE TRIGGER" && !check_created_name(context, statement.get_translation())) return false;
+  statement.run({}, nullptr);
+  const std::vector<SchemaObject> objects = context.schema.list_objects();
+  if (objects.size() == earlier_count) return false;
+  const SchemaObject& created = objects[earlier_count];
+  context.schema.clear();
+  if (created.type == "table" && !context.inputs.is_import()) name_new_constraints(context, created.name);
+  record_new_object(context, created, plan.get_text());
+  finish_definition(context);
+  check_new_object(context, created);
+  if (!context.inputs.is_import()) check_column_names(context, created, plan.get_text());
+  if (created.type == "table") {
+    if (!context.inputs.is_import()) check_foreign_keys(context, created.name);
+    context.rows.check_new_table(created.name);
+  }
+  return true;
+}
+
+void run_sqlite_alteration(TransactionContext& context, const std::string& table, const std::string& text) {
+  const SchemaObject object = load_table_object(context, table);
+  StatementPlan plan(text, {});
+  CompiledStatement& statement = plan.compile(context);
+  const AlterationCheck check(context, object, text);
+  const size_t column_count = context.schema.find_table(table)->columns.size();
+  const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table).foreign_keys;
+  context.connection.run_as_alter_table([&] { statement.run({}, nullptr); });
+  context.schema.clear();
+  check.check_result();
+  // After RENAME TO, find_table may return a built-in table of the old name.
+  if (!context.schema.list_table_objects(table).empty() && context.schema.find_table(table)->columns.size() > column_count)
+    complete_added_column(context, object, earlier_keys, statement.get_translation().added_constraints);
+}
+
+void run_sqlite_drop(TransactionContext& context, const SchemaObject& object) {
+  if (object.type == "table" || object.type == "view") {
+    retain_table_columns(context, object.name);
+    record_dropped_columns(context, object.name);
+  }
+  context.connection.run_query(fmt::format("DROP {} {}", object.type, quote_identifier(object.name)));
+  finish_definition(context);
+}
+
+void finish_definition(TransactionContext& context) {
+  context.rows.clear_layouts();
+  check_dropped_columns(context);
+}
+
+}  // namespace quorate::sql

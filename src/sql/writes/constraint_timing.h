@@ -1,0 +1,16 @@
+// SET CONSTRAINTS. SQLite checks a deferred foreign key only at the commit, so the keys that a transaction has made
+// immediate are also checked after each of its writes.
+#pragma once
+
+#include "dialect/syntax/token_cursor.h"
+#include "sql/transaction_context.h"
+
+namespace quorate::sql {
+
+// `cursor` is at the statement's first token.
+void set_constraint_timing(TransactionContext& context, TokenCursor& cursor);
+
+// Throws 23503 if a row violates a key that `context.constraint_timing` makes immediate.
+void check_immediate_keys(TransactionContext& context);
+
+}  // namespace quorate::sql
