@@ -333,10 +333,6 @@ class Importer {
   // Returns why `index` stays as it is, if it does.
   std::optional<std::string> recreate_strict_index(const SchemaEntry& index,
                                                    std::span<const SchemaEntry> schema) {
-    const auto is_narrowing_cast = [](const sql::Token& token, const sql::Token& next) {
-      return token.is("AS") && next.is_any({"INTEGER", "INT", "REAL"});
-    };
-    if (sql::has_token(index.sql, is_narrowing_cast)) return "a client's cast to INTEGER or REAL has 32 bits";
     for (const SchemaEntry& entry : schema) {
       if (entry.type == "trigger" && has_upsert_into(entry, index.table_name))
         return fmt::format("the upsert of trigger {} may need it", quote_identifier(entry.name));

@@ -35,6 +35,17 @@ struct Expectation {
   Digest result_digest{};
 };
 
+struct SessionSetting {
+  std::string name;
+  std::string value;
+
+  bool operator==(const SessionSetting&) const = default;
+};
+
+// Properties of the session that Statement::settings carries beside the real settings.
+inline constexpr const char* kDatabaseSetting = "quorate.database";
+inline constexpr const char* kProcessIdSetting = "quorate.backend_pid";
+
 struct Statement {
   std::string text;  // One statement as the client wrote it, with its options clause.
   // As declared by the client. A missing or kUnknown type is inferred.
@@ -45,6 +56,7 @@ struct Statement {
   std::optional<Expectation> expectation;
   std::string time_zone;         // The session's TimeZone setting, or empty for UTC.
   Unencoded<bool> is_read_only;  // Whether a write must fail when it runs on the client's node.
+  std::vector<SessionSetting> settings;  // Empty unless ParsedStatement::reads_settings.
 };
 
 // One write transaction.

@@ -27,6 +27,8 @@ void check_syntax(std::string_view text) {
     const StatementKind kind = parsed->kind;
     if ((kind < StatementKind::kRead || kind > StatementKind::kCall) && kind != StatementKind::kCopyTo)
       return;
+    // ALTER is parsed as it is executed, and the translator sees only generated statements.
+    if (parsed->verb.starts_with("ALTER")) return;
     if (!lease.try_grow(parsed->token_count * MemoryShares::kBytesPerToken))
       throw make_pool_exhausted_error();
     EmptySchema schema;

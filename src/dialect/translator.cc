@@ -4,7 +4,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
-#include "dialect/catalog/catalog.h"
+#include "dialect/catalog/type_catalog.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/translate_lowered.h"
 #include "dialect/resolve/resolver.h"
@@ -17,31 +17,12 @@ void set_parameter_types(Translation& translation, const ResolverContext& contex
     translation.parameter_types.push_back(parameter.type);
 }
 
-// Returns PostgreSQL's atttypmod.
-int32_t encode_type_modifier(const ValueType& type) {
-  constexpr int32_t kHeaderBytes = 4;  // VARHDRSZ.
-  const auto [length, scale] = type.modifier;
-  switch (type.declared.type) {
-    case Type::kVarchar:
-    case Type::kChar:
-      return length < 0 || length > INT32_MAX - kHeaderBytes ? -1 : length + kHeaderBytes;
-    case Type::kNumeric:
-      return length < 0 || scale < 0 ? -1 : (length << 16 | scale) + kHeaderBytes;
-    case Type::kTime:
-    case Type::kTimestamp:
-    case Type::kTimestampTz:
-      return std::max(scale, -1);
-    default:
-      return -1;
-  }
-}
-
 Translation translate_data_statement(std::string_view text, ResolverContext& context) {
   Translation translation;
   Resolver resolver(text, context);
   for (ResolvedColumn& column : resolver.translate_data_statement()) {
-    translation.columns.push_back(
-        {std::move(column.name), column.type.declared.type, {encode_type_modifier(column.type)}});
+    const DeclaredType type{column.type.declared.type, column.type.modifier.length, column.type.modifier.scale};
+    translation.columns.push_back({std::move(column.name), type.type, {encode_type_modifier(type)}});
     translation.result_types.push_back(column.type.declared);
   }
   translation.has_index_predicate = context.has_index_predicate;
@@ -106,19 +87,13 @@ Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context)
 Translation translate_source(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
   if (parsed.kind == StatementKind::kCopyTo)
     return translate_copy_to(std::get<CopyDetails>(parsed.details), context);
-  if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) {
-    const std::optional<std::string> answer = answer_client_query(text, context.schema);
-    if (answer) context.typing = Typing::kLoose;
-    return answer ? translate_generated_statement(*answer, context) : translate_data_statement(text, context);
-  }
+  if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) return translate_data_statement(text, context);
   Translation translation;
   Resolver resolver(text, context);
   if (parsed.kind == StatementKind::kDdl) {
     resolver.translate_definition();
-    if (context.is_skipped) return {.is_skipped = true};
-    translation.dropped_index_names = std::move(context.dropped_index_names);
-    translation.reduced_table_sql = std::move(context.reduced_table_sql);
-    if (!translation.reduced_table_sql.empty()) return translation;
+    translation.created_name = std::move(context.created_name);
+    translation.is_conditional = context.is_conditional;
     translation.added_constraints = std::move(context.added_constraints);
     translation.table_definition = std::move(context.table_definition);
     translation.has_outdated_insert = context.has_outdated_insert;

@@ -1,7 +1,7 @@
 // Translates statements to SQLite's SQL and infers their types. Errors are SqlException.
 //
 // A translation stays valid until the schema or a procedure changes; that of a kDdl statement serves
-// one execution. Queries of pg_catalog and information_schema become ordinary SELECTs of constants.
+// one execution.
 #pragma once
 
 #include <span>
@@ -57,13 +57,9 @@ struct Translation {
   bool has_outdated_insert = false;
   // The statement has an ON CONFLICT (...) WHERE.
   bool has_index_predicate = false;
-  // Of ALTER TABLE: its IF EXISTS or IF NOT EXISTS does not hold. `text` is then empty.
-  bool is_skipped = false;
-  // Of DROP COLUMN: the indexes that must be dropped first.
-  std::vector<std::string> dropped_index_names;
-  // Of DROP COLUMN, if constraints must be dropped first: the table's stored text without them. `text` is
-  // then empty, and the statement needs another translation afterwards.
-  std::string reduced_table_sql;
+  // Of CREATE: the object's stored name, and whether it has IF NOT EXISTS.
+  std::string created_name;
+  bool is_conditional = false;
   // Of ADD COLUMN: the table constraints to append afterwards, each behind a comma.
   std::string added_constraints;
   std::vector<SourceMapping> source_map;

@@ -206,6 +206,8 @@ const std::vector<CatalogFunction>& get_functions() {
       {"current_schemas", {{kBoolean}}, kTextArray, list_current_schemas},
       {"current_setting", {{kText}, {kText, kBoolean}}, kText, get_setting},
       {"current_database", {{}}, kText, [](Context context, Arguments) -> Value { return context.get_database_name(); }},
+      {"pg_backend_pid", {{}}, kInt4, [](Context context, Arguments) -> Value { return int64_t{std::stoi(*context.find_setting(kProcessIdSetting))}; }},
+      {"quote_ident", {{kText}}, kText, [](Context, Arguments arguments) -> Value { return format_identifier(get_text_argument(arguments[0])); }},
       {"has_database_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_schema_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege},

@@ -327,6 +327,8 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
   if (sql == "quorate_numeric_round" && call.operands.size() == 1) sql += "({0}, 0)";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
+  if (is_enum_type(call.get_type()) && (name == "greatest" || name == "least"))
+    cursor_.throw_unsupported(call.token_index, name + " of an enum", "Use CASE.");
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = call.type.declared == kPaddedCharType && has_current_rules()
                                        ? &kPaddedCollation

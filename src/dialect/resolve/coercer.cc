@@ -134,6 +134,7 @@ bool Coercer::needs_session_zone(const Expression& expression, Type target) cons
 void Coercer::convert_to(Expression& expression, const DeclaredType& target, CastContext context) {
   if (target.type == kUnknown) return expose_to_sqlite(expression);
   check_cast(expression, target, context);
+  if (convert_catalog_value(expression, target.type)) return;
   // PostgreSQL casts a CHAR(n) through its output, and the input of these types does not ignore the padding.
   if (target.type == kBytea || target.type == kJson || target.type == kUuid) restore_padding(expression);
   if (target.is_exact) {

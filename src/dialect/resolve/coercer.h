@@ -17,8 +17,8 @@ inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
-  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters, Typing typing)
-      : cursor_(cursor), rewriter_(rewriter), parameters_(parameters), typing_(typing) {}
+  Coercer(const TokenCursor& cursor, Rewriter& rewriter, Schema& schema, ParameterTypes& parameters, Typing typing)
+      : cursor_(cursor), rewriter_(rewriter), schema_(schema), parameters_(parameters), typing_(typing) {}
 
   // Whether the statement defines an object, whose translation other sessions will run.
   bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
@@ -86,6 +86,8 @@ class Coercer {
   void convert_text_items(std::span<Expression* const> operands);
   // Makes SQLite compare, sort and group the values of `expression` as PostgreSQL does.
   void make_comparable(Expression& expression);
+  // Likewise for a test of equality or an index's key. An enum then keeps its labels' own order.
+  void make_equatable(Expression& expression);
 
  private:
   // constants.cc
@@ -101,6 +103,10 @@ class Coercer {
   void convert_to_numeric(Expression& expression);
   void wrap_conversion(Expression& expression, const DeclaredType& target, CastContext context);
 
+  // catalog_conversion.cc
+  // Converts to or from an enum or an object's name. Returns false if convert_to must go on.
+  bool convert_catalog_value(Expression& expression, Type target);
+
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
   std::optional<ValueType> unify_with_errors(std::span<Expression* const> values, std::string_view construct);
@@ -113,6 +119,7 @@ class Coercer {
 
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
+  Schema& schema_;
   ParameterTypes& parameters_;
   Typing typing_;  // Of the statement.
   bool defers_local_literals_ = false;

@@ -1,10 +1,13 @@
-// Translates DROP and the definitions of indexes, views and triggers, and dispatches those of tables.
+// Translates the definitions of indexes, views and triggers, and dispatches those of tables.
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
+#include "dialect/catalog/object_names.h"
+#include "dialect/syntax/statement_parsers.h"
+#include "dialect/functions/text.h"
 
 namespace quorate::sql {
 
@@ -17,31 +20,25 @@ void Resolver::translate_definition() {
   } else if (cursor_.accept_sequence({"CREATE", "INDEX"}) ||
              cursor_.accept_sequence({"CREATE", "UNIQUE", "INDEX"})) {
     translate_create_index();
-  } else if (cursor_.accept_sequence({"CREATE", "VIEW"})) {
+  } else if (cursor_.accept_sequence({"CREATE", "VIEW"}) || cursor_.accept_sequence({"CREATE", "OR", "REPLACE", "VIEW"})) {
+    rewriter_.erase_range({1, cursor_.get_index() - 1});
     is_stored_ = true;
     translate_create_view();
   } else if (cursor_.accept_sequence({"CREATE", "TRIGGER"})) {
     is_stored_ = true;
     translate_create_trigger();
-  } else if (cursor_.accept_token("DROP")) {
-    cursor_.read_token();
-    cursor_.accept_sequence({"IF", "EXISTS"});
-    parser_.parse_table_name();
-    if (cursor_.peek_token().is_any({"CASCADE", ","})) {
-      cursor_.throw_unsupported(cursor_.get_index(), "DROP with CASCADE or of several objects",
-                                "Drop the objects one by one.");
-    }
-    cursor_.expect_end();
   }
 }
 
 TableReference Resolver::parse_new_name() {
-  cursor_.accept_sequence({"IF", "NOT", "EXISTS"});
+  context_.is_conditional = cursor_.accept_sequence({"IF", "NOT", "EXISTS"});
   TableReference name = parser_.parse_table_name();
-  if (!name.schema.empty() && name.schema != "public" && name.schema != "main") {
-    cursor_.throw_unsupported(name.name_range.begin, "a schema other than public");
-  }
+  if (name.schema == "pg_catalog" || name.schema == "information_schema")
+    cursor_.throw_error(name.name_range.begin, sqlstate::kInsufficientPrivilege, "permission denied for schema " + name.schema);
+  if (has_current_rules())
+    check_new_name(context_.schema, {name.schema_prefix_size == 0 ? std::string(kPublicSchema) : name.schema, name.get_visible_name()});
   check_name_unreserved(name.name);
+  context_.created_name = name.name;
   return name;
 }
 
@@ -64,24 +61,21 @@ Source Resolver::get_source(const TableReference& table) {
 }
 
 void Resolver::translate_create_index() {
-  if (cursor_.peek_token().is("ON"))
-    cursor_.throw_unsupported(cursor_.get_index(), "an index without a name");
   if (cursor_.accept_token("CONCURRENTLY")) rewriter_.replace_token(cursor_.get_index() - 1, "");
-  parse_new_name();
+  const TableReference name = cursor_.peek_token().is("ON") ? TableReference() : parse_new_name();
+  const uint32_t on_index = cursor_.get_index();
   cursor_.expect_token("ON");
+  if (!cursor_.peek_token(1).is_any({"(", "USING"}) && cursor_.accept_token("ONLY")) rewriter_.replace_token(on_index + 1, "");
   const TableReference table = parser_.parse_table_name();
   const Scope scope{.sources = {get_source(table)}};
-  if (cursor_.accept_sequence({"USING", "btree"}))
+  if (cursor_.accept_token("USING")) {
+    // A B-tree serves all that a hash index does.
+    if (const std::string method = cursor_.read_name(); method != "btree" && method != "hash")
+      cursor_.throw_unsupported(cursor_.get_index() - 1, "the index method " + quote_for_message(method));
     rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
-  std::vector<Expression> expressions;
-  cursor_.expect_token("(");
-  for (OrderingTerm& term : parser_.parse_ordering()) {
-    // SQLite's indexes have one order of NULLs, and no result depends on it.
-    if (term.has_null_order && has_current_rules())
-      rewriter_.erase_range({term.range.end - 2, term.range.end});
-    expressions.push_back(std::move(term.expression));
   }
-  cursor_.expect_token(")");
+  std::vector<Expression> expressions = parse_index_keys();
+  erase_index_options(scope.sources.front());
   for (Expression& expression : expressions) {
     resolve_immutable(expression, [&] { resolve_expression(expression, scope); });
     if (expression.is_flexible && context_.typing == Typing::kStrict) {
@@ -89,7 +83,7 @@ void Resolver::translate_create_index() {
                           "cannot index a constant of unknown type",
                           "Write a column's name without single quotes.");
     }
-    coercer_.make_comparable(expression);
+    coercer_.make_equatable(expression);
     // SQLite would take a string for a column's name.
     if (expression.constant) rewriter_.wrap_range(expression.range, "ifnull(", ", NULL)");
   }
@@ -98,6 +92,57 @@ void Resolver::translate_create_index() {
     resolve_immutable(condition, [&] { resolve_condition(condition, scope, "WHERE"); });
   }
   cursor_.expect_end();
+  if (name.name_range.is_empty()) {
+    context_.created_name = generate_index_name(table.name, expressions, scope);
+    rewriter_.replace_token(on_index, quote_identifier(context_.created_name) + " ON");
+  } else if (has_current_rules()) {
+    // An index is in its table's schema.
+    context_.created_name = split_stored_name(context_.schema, table.name).get_sibling_name(name.get_visible_name());
+    if (context_.created_name != name.name) rewriter_.replace_range(name.name_range, quote_identifier(context_.created_name));
+  }
+}
+
+std::vector<Expression> Resolver::parse_index_keys() {
+  std::vector<Expression> keys;
+  cursor_.expect_token("(");
+  do {
+    keys.push_back(parser_.parse_expression());
+    // Every operator class of a B-tree gives the same equality, and texts have only the order of their bytes.
+    const uint32_t class_begin = cursor_.get_index();
+    cursor_.accept_sequence({"pg_catalog", "."});
+    if (cursor_.peek_token().is_identifier() && fold_identifier(cursor_.peek_token()).ends_with("_ops")) cursor_.read_token();
+    rewriter_.erase_range(cursor_.get_range_from(class_begin));
+    cursor_.accept_any({"ASC", "DESC"});
+    // SQLite's indexes have one order of NULLs, and no result depends on it.
+    if (cursor_.accept_sequence({"NULLS", "FIRST"}) || cursor_.accept_sequence({"NULLS", "LAST"}))
+      rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
+  } while (cursor_.accept_token(","));
+  cursor_.expect_token(")");
+  return keys;
+}
+
+void Resolver::erase_index_options(const Source& table) {
+  const uint32_t begin = cursor_.get_index();
+  for (const std::string& name : cursor_.accept_token("INCLUDE") ? cursor_.read_name_list() : std::vector<std::string>()) {
+    if (find_by_name(table.columns, name) == nullptr)
+      cursor_.throw_error(begin, sqlstate::kUndefinedColumn, fmt::format("column {} does not exist", quote_for_message(name)));
+  }
+  if (cursor_.accept_sequence({"NULLS", "NOT"})) cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
+  cursor_.accept_sequence({"NULLS", "DISTINCT"});
+  skip_storage_parameters(cursor_);
+  rewriter_.erase_range(cursor_.get_range_from(begin));
+}
+
+std::string Resolver::generate_index_name(const std::string& table, std::span<const Expression> keys, const Scope& scope) {
+  std::vector<std::string> names;
+  for (const Expression& key : keys) {
+    std::string stem = get_column_name(key, scope);
+    if (stem.starts_with('?')) stem = "expr";
+    std::string name = stem;
+    for (int number = 1; std::ranges::count(names, name) != 0; ++number) name = stem + std::to_string(number);
+    names.push_back(std::move(name));
+  }
+  return generate_relation_name(context_.schema, context_.schema.find_catalog_entry({ObjectKind::kTable}, table).value_or(CatalogEntry{.name = table}).name, names, "idx");
 }
 
 void Resolver::resolve_immutable(Expression& expression, const std::function<void()>& resolve) {

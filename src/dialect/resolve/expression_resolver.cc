@@ -44,7 +44,11 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
-      coercer_(cursor_, rewriter_, context.parameters, context.typing) {
+      coercer_(cursor_, rewriter_, context.schema, context.parameters, context.typing) {
+  cursor_.set_enum_lookup([&context](const std::string& name) {
+    const std::optional<CatalogEntry> entry = context.schema.find_catalog_entry({ObjectKind::kEnum}, name);
+    return entry ? static_cast<Type>(entry->oid) : Type::kUnknown;
+  });
   parser_.allow_keyword_names();
   if (!has_current_rules()) cursor_.set_type_names(TypeNames::kSqlite);
   if (context.procedure != nullptr) cursor_.set_type_names(context.procedure->type_names);

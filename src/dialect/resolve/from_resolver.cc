@@ -2,7 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
-#include "dialect/catalog/catalog.h"
+#include "dialect/catalog/system_tables.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/view_summary.h"
@@ -120,7 +120,7 @@ void Resolver::resolve_tables(QueryBlock& block, Scope& scope) {
 
 void Resolver::add_sources(TableReference& table, Scope& scope) {
   const size_t first_index = scope.sources.size();
-  Source source{table.alias.empty() ? table.name : table.alias};
+  Source source{table.get_visible_name()};
   const size_t earlier_effect_count = call_counts_.count_effects();
   if (table.join != nullptr) {
     resolve_join(*table.join, scope);
@@ -172,12 +172,11 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
   if (table.schema.empty()) {
     if (std::optional<ResolvedColumns> columns = find_common_table(table, scope)) return std::move(*columns);
   }
-  if (const std::optional<CatalogRelation> relation =
-          find_catalog_relation(table.schema, table.name, context_.schema)) {
-    if (is_stored_)
-      cursor_.throw_unsupported(table.name_range.begin, "a catalog table in a view or a trigger");
-    rewriter_.replace_range(table.name_range, fmt::format("({})", relation->query));
-    return get_columns(relation->table);
+  if (const SystemTable* system_table = find_system_table(table.schema, table.name);
+      system_table != nullptr && (!table.schema.empty() || context_.schema.find_table(table.name) == nullptr)) {
+    if (is_stored_) cursor_.throw_unsupported(table.name_range.begin, "a catalog table in a view or a trigger");
+    rewriter_.replace_range(table.name_range, fmt::format("({})", format_system_query(*system_table)));
+    return get_columns(system_table->table);
   }
   const Table& definition = get_table(table);
   const Volatility volatility = find_volatility(definition.view_sql, context_.schema);
@@ -188,7 +187,12 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
 }
 
 const Table& Resolver::get_table(const TableReference& table) {
-  if (const Table* definition = context_.schema.find_table(table.name)) return *definition;
+  // The views of a node's sessions, such as pg_locks, are virtual tables.
+  const bool is_session_view = table.schema == "pg_catalog" && table.name.starts_with("pg_");
+  if (is_session_view) rewriter_.replace_range(table.name_range, quote_identifier(table.name));
+  if (is_session_view || (table.schema != "pg_catalog" && table.schema != "information_schema")) {
+    if (const Table* definition = context_.schema.find_table(table.name)) return *definition;
+  }
 
   const bool is_function = !table.arguments.empty();
   cursor_.throw_error(table.name_range.begin,

@@ -27,10 +27,9 @@ struct ResolverContext {
   std::string table_definition;
   bool has_outdated_insert = false;
   bool has_index_predicate = false;
-  bool is_skipped = false;
-  std::vector<std::string> dropped_index_names;
+  std::string created_name;
+  bool is_conditional = false;
   std::string added_constraints;
-  std::string reduced_table_sql;
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
@@ -321,6 +320,9 @@ class Resolver {
   void check_name_unreserved(std::string_view name) const;
   Source get_source(const TableReference& table);
   void translate_create_index();
+  std::vector<Expression> parse_index_keys();
+  void erase_index_options(const Source& table);
+  std::string generate_index_name(const std::string& table, std::span<const Expression> keys, const Scope& scope);
   // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.
   void resolve_immutable(Expression& expression, const std::function<void()>& resolve);
   void translate_create_view();
@@ -333,7 +335,7 @@ class Resolver {
   void translate_columns(TableDefinition& table, Source source);
   void declare_postgres_type(const TableDefinition& table, ColumnDefinition& column);
   void avoid_numeric_affinity(ColumnDefinition& column);
-  void translate_column_type(std::string_view table, const ColumnDefinition& column, bool is_in_primary_key);
+  void translate_column_type(const std::string& table, const ColumnDefinition& column, bool is_in_primary_key);
   void translate_default(ColumnDefinition& column);
 
   ResolverContext& context_;

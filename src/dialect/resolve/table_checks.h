@@ -14,14 +14,4 @@ void check_single_type(const TokenCursor& cursor, TokenRange type_range);
 // that belongs to no foreign key.
 void check_table_syntax(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table);
 
-// Returns the table's stored text without the constraints that use the column and that SQLite would not drop
-// with it, other than the primary key. Empty if there are none.
-// Refuses a column beside which a CHECK of other columns is written, because SQLite would drop that.
-std::string remove_column_constraints(Schema& schema, const std::string& table_name,
-                                      const std::string& column_name);
-
-// The names of the indexes whose key or predicate reads the column, other than those of constraints.
-std::vector<std::string> list_column_indexes(Schema& schema, const std::string& table_name,
-                                             const std::string& column_name);
-
 }  // namespace quorate::sql

@@ -12,6 +12,9 @@
 #include "dialect/resolve/table_checks.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "dialect/catalog/enums.h"
+#include "dialect/functions/collations.h"
+#include "dialect/syntax/statement_parsers.h"
 
 namespace quorate::sql {
 namespace {
@@ -51,7 +54,7 @@ bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, con
   const bool is_integer =
       equals_ignoring_case(unquote_token(cursor.get_token(column.type_range.begin)), "INTEGER");
   const bool is_bigint = column.type.type == Type::kInt8 && !column.type.resolves_as_int4;
-  if (!(is_integer || is_bigint) || key == table.constraints.end() || key->columns.size() != 1 ||
+  if (!(is_integer || is_bigint) || !is_integer_type(column.type.type) || cursor.get_token(0).is("ALTER") || key == table.constraints.end() || key->columns.size() != 1 ||
       !equals_ignoring_case(key->columns.front(), column.name) || cursor.peek_token().is("WITHOUT") ||
       uses_key_default(cursor, column) || declares_sequence(cursor, column) || column.generated_value ||
       (!key->is_table_constraint && cursor.get_token(key->range.end).is("DESC")))
@@ -64,7 +67,18 @@ bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, con
 
 // A name for sqlite_schema under which SQLite's affinity changes no value of `type`.
 std::string format_stored_type(const DeclaredType& type) {
+  if (is_enum_type(type.type)) return format_enum_name(type.type) + " TEXT";
+  // SQLite takes modifiers only behind the last word. No affinity changes the stored form of an array.
+  if (const Type element = get_element_type(type.type); element != Type::kUnknown) {
+    std::string name = format_stored_type({element, type.length, type.scale});
+    return name.insert(std::min(name.find('('), name.size()), " ARRAY");
+  }
   switch (type.type) {
+    case Type::kInterval:
+      return std::string(kStoredIntervalType);
+    case Type::kTimestamp:
+    case Type::kTimestampTz:
+      return fmt::format("TIMESTAMP{}{}", type.type == Type::kTimestampTz ? "TZ" : "", type.scale < 0 ? "" : fmt::format("({})", type.scale));
     case Type::kInt4:
       return "INT4";
     case Type::kFloat4:
@@ -88,7 +102,7 @@ void check_type_words(const TokenCursor& cursor, TokenRange type_range) {
     const Token& word = cursor.get_token(index);
     if (!word.is_identifier() || parse_declared_type(word.text).type != Type::kUnknown ||
         word.is_any({"BIG", "SIGNED", "UNSIGNED", "VARYING", "PRECISION", "LARGE", "OBJECT", "WITH",
-                     "WITHOUT", "TIME", "ZONE", "ARRAY"}) ||
+                     "WITHOUT", "TIME", "ZONE", "ARRAY"}) || cursor.get_token(type_range.begin).is("INTERVAL") ||
         cursor.get_token(index - 1).is(".")) {
       continue;
     }
@@ -125,10 +139,9 @@ void refuse_generated_inputs(const Expression& expression, const Source& table, 
   }
 }
 
-// SQLite's ADD COLUMN builds no index. Erases each UNIQUE of the one column in `table`, and returns them as
+// SQLite's ADD COLUMN builds no index. Erases each key of the one column in `table`, and returns them as
 // Translation::added_constraints. Leaves one that has an option for SQLite to refuse.
-std::string extract_unique_constraints(const TokenCursor& cursor, Rewriter& rewriter,
-                                       const TableDefinition& table) {
+std::string extract_keys(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table) {
   const auto format_name = [&](uint32_t index) {
     const Token& name = cursor.get_token(index);
     return quote_identifier(name.kind == TokenKind::kWord ? to_lower(name.text) : unquote_token(name));
@@ -137,12 +150,13 @@ std::string extract_unique_constraints(const TokenCursor& cursor, Rewriter& rewr
   for (const Constraint& constraint : table.constraints) {
     const uint32_t begin = constraint.range.begin;
     const bool is_named = cursor.get_token(begin).is("CONSTRAINT");
-    const uint32_t end = begin + (is_named ? 3 : 1);
-    if (constraint.kind != ConstraintKind::kUnique ||
-        cursor.get_token(end).is_any({"ON", "INITIALLY", "ASC", "DESC"}))
+    const bool is_primary = constraint.kind == ConstraintKind::kPrimaryKey;
+    const uint32_t end = begin + (is_named ? 3 : 1) + (is_primary ? 1 : 0);
+    if ((constraint.kind != ConstraintKind::kUnique && !is_primary) ||
+        cursor.get_token(end).is_any({"ON", "INITIALLY", "ASC", "DESC", "AUTOINCREMENT"}))
       continue;
     rewriter.erase_range({begin, end});
-    text += fmt::format(",{} UNIQUE ({})", is_named ? " CONSTRAINT " + format_name(begin + 1) : "",
+    text += fmt::format(",{} {} ({})", is_named ? " CONSTRAINT " + format_name(begin + 1) : "", is_primary ? "PRIMARY KEY" : "UNIQUE",
                         format_name(table.columns.front().type_range.begin - 1));
   }
   return text;
@@ -181,19 +195,14 @@ DeclaredType choose_column_type(const ValueType& result) {
   return type;
 }
 
-// How CREATE TABLE declares a column of `type`. Empty for an untyped column.
-std::string format_column_type(const DeclaredType& type) {
-  if (type.type == Type::kUnknown) return "";
-  if (type.type == Type::kChar && type.length < 0) return "bpchar";
-  return format_type_name(type);
-}
-
 }  // namespace
 
 void Resolver::translate_create_table() {
   const TableReference name = parse_new_name();
   if (cursor_.accept_token("AS")) return translate_create_table_as(name.name);
   TableDefinition table = parser_.parse_table_definition();
+  rewriter_.erase_range(skip_storage_parameters(cursor_));
+  if (cursor_.peek_token().is_any({"PARTITION", "INHERITS"})) cursor_.throw_unsupported(cursor_.get_index(), "partitioning or inheritance");
   translate_columns(table, {name.name});
 }
 
@@ -222,7 +231,7 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
     if (type.type == Type::kChar && type.length != column.type.modifier.length)
       cursor_.throw_unsupported(query_begin, "CREATE TABLE AS with a computed CHAR(n) value", kHint);
     const std::string& name = names.emplace_back(quote_identifier(column.name));
-    definitions.push_back(fmt::format("{} {}", name, format_column_type(type)));
+    definitions.push_back(fmt::format("{} {}", name, format_written_type(context_.schema, type)));
     Expression& value = make_placeholder(column.type, name);
     coercer_.assign_to(value, type);
     values.push_back(rewriter_.render_range(value.range));
@@ -234,59 +243,27 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
                        fmt::format(") SELECT {} FROM {}", fmt::join(values, ", "), kSourceTableName));
 }
 
+// The executor splits a client's ALTER TABLE into actions, and generates a statement for each that needs SQLite.
 void Resolver::translate_alter_table() {
-  if (has_current_rules() && cursor_.accept_sequence({"IF", "EXISTS"}))
-    cursor_.throw_unsupported(cursor_.get_index() - 2, "ALTER TABLE IF EXISTS", "Omit IF EXISTS.");
   const TableReference name = parser_.parse_table_name();
-  if (cursor_.peek_token().is("ALTER") ||
-      cursor_.peek_token(1).is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
-    cursor_.throw_unsupported(
-        cursor_.get_index(), "changing a constraint or a column's definition",
-        "Create a new table, copy the rows, drop the old table and rename the new one.");
-  }
-  if (cursor_.accept_sequence({"RENAME", "TO"})) {
-    const std::string new_name = cursor_.read_name();
-    // SQLite stores the name in quotes, so the catalog would keep its case.
-    if (const uint32_t index = cursor_.get_index() - 1;
-        cursor_.get_token(index).kind == TokenKind::kWord && has_current_rules()) {
-      rewriter_.replace_token(index, quote_identifier(to_lower(new_name)));
-    }
-    return check_name_unreserved(new_name);
-  }
-  if (cursor_.peek_token().is("RENAME") && has_current_rules()) {
-    // SQLite quotes the new name if the old one was quoted, so it must be folded first.
-    const uint32_t index = cursor_.get_token_count() - 1;
-    if (const Token& token = cursor_.get_token(index); fold_identifier(token) != unquote_token(token))
-      rewriter_.replace_token(index, quote_identifier(fold_identifier(token)));
-  }
-  const bool is_drop = has_current_rules() && cursor_.accept_token("DROP");
-  if (!is_drop && !cursor_.accept_token("ADD")) return;
+  if (cursor_.accept_sequence({"RENAME", "TO"})) return check_name_unreserved(cursor_.read_name());
+  if (!cursor_.accept_token("ADD")) return;
   cursor_.accept_token("COLUMN");
-  const uint32_t condition_index = cursor_.get_index();
-  const bool is_conditional =
-      has_current_rules() && (is_drop ? cursor_.accept_sequence({"IF", "EXISTS"})
-                                      : cursor_.accept_sequence({"IF", "NOT", "EXISTS"}));
-  rewriter_.erase_range(cursor_.get_range_from(condition_index));
   TableDefinition table;
-  if (!is_drop) parser_.parse_column_definition(table);
-  const std::string column_name = is_drop ? cursor_.read_name() : table.columns.front().name;
-  if (cursor_.peek_token().is_any({",", "CASCADE", "RESTRICT"}) && has_current_rules()) {
-    cursor_.throw_unsupported(cursor_.get_index(), "ALTER TABLE with several actions, CASCADE or RESTRICT",
-                              "Write one statement for each action, and drop dependent objects first.");
-  }
+  parser_.parse_table_element(table);
   cursor_.expect_end();
   const Table& existing_table = get_table(name);
-  const bool has_column = find_by_name(existing_table.columns, column_name) != nullptr;
-  if (is_conditional && has_column != is_drop && existing_table.view_sql.empty()) {
-    context_.is_skipped = true;
-  } else if (!is_drop) {
-    translate_columns(table, get_source(name));
-    if (has_current_rules())
-      context_.added_constraints = extract_unique_constraints(cursor_, rewriter_, table);
-  } else if (has_column) {
-    context_.reduced_table_sql = remove_column_constraints(context_.schema, name.name, column_name);
-    context_.dropped_index_names = list_column_indexes(context_.schema, name.name, column_name);
+  translate_columns(table, get_source(name));
+  if (table.columns.empty()) return;
+  if (is_in_primary_key(table, table.columns.front())) {
+    if (std::ranges::any_of(existing_table.columns, &TableColumn::is_key)) {
+      throw SqlException(sqlstate::kInvalidTableDefinition,
+                         fmt::format("multiple primary keys for table {} are not allowed", quote_for_message(name.name)));
+    }
+    // Its INTEGER would become the rowid.
+    if (existing_table.is_strict) cursor_.throw_unsupported(0, "adding a primary key column to a STRICT table");
   }
+  context_.added_constraints = extract_keys(cursor_, rewriter_, table);
 }
 
 // `source` holds the columns that the table already has.
@@ -332,17 +309,18 @@ void Resolver::declare_postgres_type(const TableDefinition& table, ColumnDefinit
   const TokenRange range = column.type_range;
   if (range.is_empty()) return;
   check_single_type(cursor_, range);
-  std::string_view name = cursor_.get_text(range);
-  if (cursor_.get_token(range.begin + 1).is(".")) name = cursor_.get_text({range.begin + 2, range.end});
+  const std::string_view name = cursor_.get_text(range);
   const DeclaredType stored_type = column.type;
-  DeclaredType& type = column.type = parse_written_type(name);
-  if (type.type == Type::kUnknown || type.type == Type::kInterval ||
-      get_element_type(type.type) != Type::kUnknown)
-    cursor_.throw_error(range.begin, make_unknown_type_error(name));
+  const DeclaredType& type = column.type = cursor_.get_written_type(range);
+  const Type element_type = get_element_type(type.type);
+  if (type.type == Type::kRecord || element_type == Type::kRecord || is_vector_type(type.type) || is_object_name_type(type.type) ||
+      ((type.type == Type::kInterval || element_type == Type::kInterval) && contains_character(name, '(')))
+    cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(name));
   if (is_rowid_alias(cursor_, table, column)) {
     rewriter_.replace_range(range, format_rowid_type(type.type));
-  } else if (type != stored_type || is_float_type(type.type) || Token{.text = name}.is_any({"NAME"}) ||
-             name.size() != cursor_.get_text(range).size()) {
+  } else if (type.type == Type::kInterval || element_type != Type::kUnknown) {
+    rewriter_.replace_range(range, fmt::format("{} COLLATE {}", format_stored_type(type), find_collation({type})->name));
+  } else if (type != stored_type || is_float_type(type.type) || Token{.text = name}.is("NAME") || contains_character(name, '.')) {
     rewriter_.replace_range(range, format_stored_type(type));
   }
 }
@@ -369,24 +347,20 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
     if (!is_strict_table) rewriter_.replace_range(range, format_stored_type(column.type));
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
-  } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||
-             cursor_.get_token(range.end - 1).is("ARRAY")) {
+  } else if (column.type.type == Type::kUnknown || is_enum_type(column.type.type) || first_word.is_any({"CITEXT", "INTERVAL", "MONEY"}) ||
+             cursor_.get_token(range.end - 1).is_any({"ARRAY", "]"})) {
     cursor_.throw_unsupported(
         range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)),
         "Use a supported type such as TEXT, or no type for a column that takes any value.");
   }
 }
 
-void Resolver::translate_column_type(std::string_view table, const ColumnDefinition& column,
+void Resolver::translate_column_type(const std::string& table, const ColumnDefinition& column,
                                      bool is_in_primary_key) {
   const TokenRange range = column.type_range;
   const std::string first_name = range.is_empty() ? "" : unquote_token(cursor_.get_token(range.begin));
   const Token first_word{.text = first_name};
   const DeclaredType& type = column.type;
-  if (first_word.is_any({"INTERVAL", "MONEY"}) ||
-      (!range.is_empty() && cursor_.get_token(range.end - 1).is("]"))) {
-    cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)));
-  }
   if (type.is_exact) {
     const std::string modifiers = type.length < 0 ? "" : fmt::format("({},{})", type.length, type.scale);
     rewriter_.replace_range(range, fmt::format("NUMERIC TEXT{} COLLATE quorate_numeric", modifiers));
@@ -398,10 +372,7 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
   if (type.type == Type::kJsonb &&
       (!cursor_.get_token(range.end - 1).is("TEXT") || context_.typing != Typing::kStrict))
     rewriter_.replace_range(range, "JSONB TEXT COLLATE quorate_jsonb");
-  if (is_datetime_type(type.type) && type.scale >= 0) {
-    rewriter_.replace_range(
-        range, fmt::format("TIMESTAMP{}({})", type.type == Type::kTimestampTz ? "TZ" : "", type.scale));
-  }
+  if (is_datetime_type(type.type) && type.scale >= 0) rewriter_.replace_range(range, format_stored_type(type));
   const bool has_sequence = declares_sequence(cursor_, column);
   std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
   // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
@@ -417,12 +388,9 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
       rewriter_.replace_range(
           range, first_word.is_any({"BIGSERIAL", "SERIAL8", "BIGINT", "INT8"}) ? "BIGINT" : "INT");
     rewriter_.erase_range(column.identity_range);
-    const bool is_always =
-        !column.identity_range.is_empty() && cursor_.get_token(column.identity_range.begin + 1).is("ALWAYS");
-    Expression& key =
-        make_placeholder({{Type::kInt8}}, make_sequence_call(context_.schema, table, column.name, is_always));
-    coercer_.assign_to(key, type);
-    constraints += fmt::format(" DEFAULT ({})", rewriter_.render_range(key.range));
+    ColumnSequence sequence = make_column_sequence(context_.schema, table, column.name);
+    sequence.is_always = !column.identity_range.is_empty() && cursor_.get_token(column.identity_range.begin + 1).is("ALWAYS");
+    constraints += " DEFAULT " + format_sequence_call(sequence, type.type);
   }
   rewriter_.wrap_range({range.begin - 1, range.end}, "", std::move(constraints));
 }

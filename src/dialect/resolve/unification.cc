@@ -363,7 +363,9 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
     for (Expression* operand : operands) convert_operand(*operand, common.type);
   }
   if (!std::ranges::all_of(operands, has_stored_form)) align_numeric_forms(operands);
-  for (Expression* operand : operands) make_comparable(*operand);
+  const bool is_ordering = cursor_.get_token(token_index).is_any({"<", "<=", ">", ">=", "BETWEEN"}) ||
+                           cursor_.get_token(token_index + 1).is("BETWEEN");
+  for (Expression* operand : operands) is_ordering ? make_comparable(*operand) : make_equatable(*operand);
 }
 
 // A local time such as 9999-12-31 23:59 can be compared even if no TIMESTAMPTZ holds it.
@@ -505,6 +507,13 @@ void Coercer::align_numeric_forms(Values operands) {
 }
 
 void Coercer::make_comparable(Expression& expression) {
+  make_equatable(expression);
+  if (!is_enum_type(expression.get_type()) || std::exchange(expression.is_collated, true)) return;
+  schema_.find_enum(expression.get_type());  // Registers the collation.
+  rewriter_.wrap_range(expression.range, "", " COLLATE " + format_enum_name(expression.get_type()));
+}
+
+void Coercer::make_equatable(Expression& expression) {
   suggest_type(expression, {kText});
   const Type type = expression.get_type();
   if ((type == kJson || type == kJsonArray) && expression.type.is_strict()) {

@@ -2,7 +2,8 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
-#include "dialect/catalog/catalog_model.h"
+#include "dialect/catalog/object_names.h"
+#include "dialect/catalog/stored_table.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
@@ -20,7 +21,7 @@ void check_identity_values(std::span<const TableColumn> targets, std::span<const
     if (targets[index].default_expression.empty() ||
         (index < values.size() && values[index].kind == ExpressionKind::kDefault))
       continue;
-    if (const auto sequence = find_column_sequence("", targets[index]); sequence && sequence->is_always) {
+    if (const auto sequence = find_column_sequence("", "", targets[index].default_expression); sequence && sequence->is_always) {
       throw SqlException(Error{.sqlstate = sqlstate::kGeneratedAlways,
                                .message = fmt::format("column {} is GENERATED ALWAYS, and takes only DEFAULT",
                                                       quote_for_message(targets[index].name)),
@@ -179,7 +180,8 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   Scope statement_scope{.parent = &outer};
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
-  Source target{write.target.alias.empty() ? write.target.name : write.target.alias, get_columns(table)};
+  Source target{write.target.get_visible_name(), get_columns(table)};
+  if (write.target.alias.empty() && target.name != write.target.name) target.sql_name = write.target.name;
   if (write.is_delete && !write.block.tables.empty()) lower_delete_using(write, target, cursor_);
   // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.
   if (write.is_delete && !write.target.alias.empty() && !write.block.items.empty()) {
@@ -199,7 +201,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   for (Expression& condition : write.block.conditions) resolve_condition(condition, scope, "WHERE");
   for (Expression& key : write.block.terms) {
     resolve_expression(key, scope);
-    coercer_.make_comparable(key);
+    coercer_.make_equatable(key);
   }
   resolve_ordering(write.block, scope);
   scope.progress.clause = Clause::kOther;
@@ -211,32 +213,31 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
 // Replaces each ON CONSTRAINT with the columns of the key that has that name in the catalog.
 void Resolver::resolve_conflict_targets(const Write& write, const Table& table) {
   if (write.constraint_targets.empty() || !context_.schema.is_checked_by_sqlite()) return;
-  std::vector<SchemaObject> objects = context_.schema.list_objects();
-  std::erase_if(objects, [&](const SchemaObject& object) {
-    return !equals_ignoring_case(object.table_name, table.name);
-  });
-  std::vector<CatalogClass> classes = load_catalog_classes(context_.schema, objects);
-  std::erase_if(classes, [](const CatalogClass& entry) { return entry.constraint_type.empty(); });
+  StoredTable definition;
+  for (const SchemaObject& object : context_.schema.list_objects()) {
+    if (object.type == "table" && equals_ignoring_case(object.name, table.name)) definition = parse_stored_table(object.sql);
+  }
+  name_constraints(definition, split_stored_name(context_.schema, definition.name).name);
+  std::vector<StoredConstraint>& keys = definition.constraints;
+  std::erase_if(keys, [](const StoredConstraint& constraint) { return !constraint.is_key(); });
   for (const TokenRange range : write.constraint_targets) {
     const Token& token = cursor_.get_token(range.end - 1);
     const std::string name = token.kind == TokenKind::kWord ? to_lower(token.text) : unquote_token(token);
-    const bool has_exact_match = std::ranges::count(classes, name, &CatalogClass::name) != 0;
-    const auto has_name = [&](const CatalogClass& entry) {
+    const bool has_exact_match = std::ranges::count(keys, name, &StoredConstraint::name) != 0;
+    const auto has_name = [&](const StoredConstraint& entry) {
       return has_exact_match ? entry.name == name : equals_ignoring_case(entry.name, name);
     };
-    if (std::ranges::count_if(classes, has_name) > 1) {
+    if (std::ranges::count_if(keys, has_name) > 1) {
       cursor_.throw_unsupported(range.end - 1, "ON CONSTRAINT with a name that matches several keys",
                                 "List the columns of the key.");
     }
-    const auto key = std::ranges::find_if(classes, has_name);
-    if (key == classes.end()) {
+    const auto key = std::ranges::find_if(keys, has_name);
+    if (key == keys.end()) {
       cursor_.throw_error(range.end - 1, sqlstate::kUndefinedObject,
                           fmt::format("table {} has no primary key or unique constraint {}",
                                       quote_for_message(table.name), quote_for_message(name)));
     }
-    std::vector<std::string> column_names;
-    std::ranges::transform(key->columns, std::back_inserter(column_names), &CatalogColumn::name);
-    rewriter_.replace_range(range, fmt::format("({})", quote_identifiers(column_names)));
+    rewriter_.replace_range(range, fmt::format("({})", quote_identifiers(key->columns)));
   }
 }
 

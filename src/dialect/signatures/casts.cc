@@ -42,7 +42,9 @@ bool has_cast(Type source, Type target, CastContext context) {
   if (source == target) return true;
   if (is_text_type(target)) return is_text_type(source) || source == kSingleChar || context >= kAssignment;
   if (is_text_type(source) && target == kSingleChar) return context >= kAssignment;
-  if (is_text_type(source)) return context == kExplicit;
+  if (is_text_type(source)) return context == kExplicit || target == kRegClass;
+  if (is_object_name_type(target)) return is_integer_type(source);
+  if (is_object_name_type(source)) return has_cast(kOid, target, context);
   if (get_element_type(source) != kUnknown && get_element_type(target) != kUnknown)
     return has_cast(get_element_type(source), get_element_type(target), context);
   const auto* rule = std::ranges::find_if(kCastRules, [&](const CastRule& candidate) {

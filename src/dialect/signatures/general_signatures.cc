@@ -23,8 +23,6 @@ std::vector<Signature> list_general_signatures() {
       {"current_user session_user", {}, kText, "current_user()"},
       {"current_schema", {}, kText, "('public')"},
       {"version", {}, kText, "('PostgreSQL 15.0 (Quorate)')"},
-      {"pg_table_is_visible", {kOid}, kBoolean, "({0} >= 0)"},
-      {"pg_get_userbyid", {kOid}, kText, "iif({0} >= 0, 'admin', NULL)"},
 
       {"nextval", {kText}, kInt8},
       {"setval", {kText, kInt8}, kInt8},

@@ -87,5 +87,6 @@ std::vector<Signature> list_json_signatures();
 std::vector<Signature> list_datetime_signatures();
 std::vector<Signature> list_array_signatures();
 std::vector<Signature> list_general_signatures();
+std::vector<Signature> list_catalog_signatures();
 
 }  // namespace quorate::sql

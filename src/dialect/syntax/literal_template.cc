@@ -21,11 +21,6 @@ bool ends_value(const Token& next) {
          next.is_any({"AND", "OR", "WHERE", "RETURNING", "ORDER", "GROUP", "LIMIT", "FOR"});
 }
 
-// Queries of the catalog are recognized by their text.
-bool names_catalog(const Token& token) {
-  return token.kind == TokenKind::kWord && equals_ignoring_case(token.text.substr(0, 3), "pg_");
-}
-
 class LiteralExtractor {
  public:
   LiteralExtractor(std::string_view text, const NameSet& fixed_columns)
@@ -35,7 +30,7 @@ class LiteralExtractor {
     const bool is_insert = cursor_.get_token(0).is("INSERT");
     for (uint32_t index = 0; index < cursor_.get_token_count(); ++index) {
       const Token& token = cursor_.get_token(index);
-      if (names_catalog(token) || result_.text.size() > max_bytes) return std::nullopt;
+      if (result_.text.size() > max_bytes) return std::nullopt;
       // The rows of a compound query take their types from each other, not from the table.
       if (is_insert && token.is_any({"UNION", "EXCEPT", "INTERSECT"})) return std::nullopt;
       track_rows(token);

@@ -21,7 +21,7 @@ class Parser {
 
   std::variant<Query, Write> parse_data_statement();
   Query parse_query();
-  // A name with an optional schema. Erases the schema `public`.
+  // A name with an optional schema. Writes it as the stored name.
   TableReference parse_table_name();
   // Appends the expressions of a list such as "a COLLATE x DESC, b".
   void parse_ordering_terms(std::vector<Expression>& terms);
@@ -36,7 +36,8 @@ class Parser {
 
   // The parenthesized part of CREATE TABLE.
   TableDefinition parse_table_definition();
-  void parse_column_definition(TableDefinition& table);
+  // A column with its constraints, or a constraint of the table.
+  void parse_table_element(TableDefinition& table);
 
  private:
   // PostgreSQL's, from the loosest to the tightest.
@@ -161,6 +162,7 @@ class Parser {
   void parse_assignments(Write& write);
 
   // table_parser.cc
+  void parse_column_definition(TableDefinition& table);
   bool parse_column_option(ColumnDefinition& column);
   void parse_generated_clause(ColumnDefinition& column);
   bool parse_constraint(TableDefinition& table, const ColumnDefinition* column);

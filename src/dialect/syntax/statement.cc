@@ -54,6 +54,24 @@ uint32_t count_parameters(const TokenCursor& cursor) {
   return parameter_count;
 }
 
+bool may_read_settings(const TokenCursor& cursor) {
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    Token name = cursor.get_token(index);
+    if (!name.is_identifier()) continue;
+    if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
+    if (equals_ignoring_case(name.text.substr(0, 3), "pg_")
+            ? to_lower(name.text).find("_advisory_") == std::string::npos
+            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas", "regclass", "regtype", "format_type"}))
+      return true;
+  }
+  return false;
+}
+
+bool is_storage_parameter(const Token& name) {
+  return name.is_any({"fillfactor", "deduplicate_items", "parallel_workers", "toast", "toast_tuple_target"}) ||
+         to_lower(name.text).starts_with("autovacuum_");
+}
+
 // The index of the WITH of a trailing WITH (...), or 0.
 uint32_t find_trailing_options(const TokenCursor& cursor) {
   uint32_t index = cursor.get_token_count() - 1;
@@ -63,6 +81,7 @@ uint32_t find_trailing_options(const TokenCursor& cursor) {
     if (token.is(")")) ++depth;
     if (token.is("(")) --depth;
   }
+  if (cursor.get_token(0).is("CREATE") && is_storage_parameter(cursor.get_token(index + 1))) return 0;
   return index >= 2 && cursor.get_token(index - 1).is("WITH") ? index - 1 : 0;
 }
 
@@ -177,34 +196,55 @@ bool classify_explain(TokenCursor& cursor, ParsedStatement& statement) {
   return true;
 }
 
-bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
-  if (!cursor.peek_token().is_any({"CREATE", "DROP", "ALTER", "REINDEX", "ANALYZE"})) return false;
-  statement.kind = StatementKind::kDdl;
-  statement.verb = to_upper(cursor.read_token().text);
-  if (statement.verb != "REINDEX" && statement.verb != "ANALYZE") {
-    if (cursor.peek_token().is_any({"TEMP", "TEMPORARY"})) {
-      cursor.throw_unsupported(cursor.get_index(), "a temporary object",
-                               "Use a common table expression, or an ordinary table or view.");
-    }
-    cursor.accept_any({"UNIQUE", "VIRTUAL"});
-    if (cursor.peek_token().kind != TokenKind::kWord) cursor.throw_syntax_error();
-    const Token& object = cursor.read_token();
-    statement.verb += " " + to_upper(object.text);
-    if (object.is("OR")) {
-      cursor.expect_token("REPLACE");
-      cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(cursor.read_token().text),
-                               "Drop the object and create it again, in one transaction.");
-    }
-    if (!object.is_any({"TABLE", "INDEX", "VIEW", "TRIGGER"})) cursor.throw_unsupported(0, statement.verb);
+// Reads CREATE, ALTER or DROP and the kind of the object, and returns them as a verb.
+std::string read_definition_verb(TokenCursor& cursor) {
+  const Token& action = cursor.read_token();
+  const bool replaces = action.is("CREATE") && cursor.accept_sequence({"OR", "REPLACE"});
+  if (cursor.peek_token().is_any({"TEMP", "TEMPORARY"})) {
+    cursor.throw_unsupported(cursor.get_index(), "a temporary object",
+                             "Use a common table expression, or an ordinary table or view.");
   }
+  cursor.accept_any({"UNIQUE", "VIRTUAL"});
+  if (cursor.peek_token().kind != TokenKind::kWord) cursor.throw_syntax_error();
+  const Token& object = cursor.read_token();
+  if (replaces && !object.is("VIEW")) cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(object.text));
+  std::string verb = to_upper(fmt::format("{} {}", action.text, object.text));
+  if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE"}) &&
+      (action.is("ALTER") || !object.is_any({"TRIGGER", "EXTENSION"})))
+    cursor.throw_unsupported(0, verb);
+  return verb;
+}
+
+// A TRUNCATE of only one table is an ordinary write.
+bool is_extended_truncation(const TokenCursor& cursor) {
+  for (uint32_t index = 2; cursor.get_token(0).is("TRUNCATE") && index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).is_any({",", "RESTART", "CASCADE"})) return true;
+  }
+  return false;
+}
+
+bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
+  const Token& first = cursor.peek_token();
+  if (first.is_any({"CREATE", "DROP", "ALTER"})) {
+    statement.verb = read_definition_verb(cursor);
+  } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT"})) {
+    statement.verb = to_upper(first.text);
+  } else if (first.is("SET") && cursor.peek_token(1).is("CONSTRAINTS")) {
+    statement.verb = "SET CONSTRAINTS";
+  } else if (is_extended_truncation(cursor)) {
+    statement.verb = "TRUNCATE TABLE";
+  } else {
+    return false;
+  }
+  statement.kind = StatementKind::kDdl;
   cursor.set_index(cursor.get_token_count());
   return true;
 }
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
-                    "DECLARE", "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
+                    "DECLARE", "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();
@@ -274,10 +314,18 @@ bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {
 std::string read_object_name(TokenCursor& cursor) {
   std::string name = cursor.read_name();
   if (!cursor.accept_token(".")) return name;
-  if (!equals_ignoring_case(name, "public") && !equals_ignoring_case(name, "main")) {
-    cursor.throw_unsupported(cursor.get_index() - 2, "a schema other than public");
-  }
-  return cursor.read_name();
+  return Token{.text = name}.is_any({"public", "main"}) ? cursor.read_name() : name + "." + cursor.read_name();
+}
+
+TokenRange skip_storage_parameters(TokenCursor& cursor) {
+  const uint32_t begin = cursor.get_index();
+  if (!cursor.accept_sequence({"WITH", "("})) return {begin, begin};
+  do {
+    if (!is_storage_parameter(cursor.peek_token())) cursor.throw_syntax_error();
+    while (!cursor.peek_token().is_any({",", ")"})) cursor.read_token();
+  } while (cursor.accept_token(","));
+  cursor.expect_token(")");
+  return cursor.get_range_from(begin);
 }
 
 std::vector<std::string_view> split_statements(std::string_view text, size_t max_count) {
@@ -306,10 +354,11 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   statement.parameter_count = count_parameters(cursor);
   extract_options_clause(cursor, statement);
   statement.body_size = cursor.get_token(cursor.get_token_count() - 1).text.end() - text.begin();
-  if (!parse_procedure_statement(cursor, statement) && !parse_session_statement(cursor, statement) &&
+  statement.reads_settings = may_read_settings(cursor);
+  if (!parse_procedure_statement(cursor, statement) && !parse_user_statement(cursor, statement) &&
+      !classify_definition(cursor, statement) && !parse_session_statement(cursor, statement) &&
       !classify_data_statement(cursor, statement) && !parse_copy_statement(cursor, statement) &&
-      !parse_user_statement(cursor, statement) && !classify_explain(cursor, statement) &&
-      !classify_definition(cursor, statement)) {
+      !classify_explain(cursor, statement)) {
     refuse_statement(cursor);
   }
   cursor.expect_end();

@@ -18,7 +18,7 @@ enum class StatementKind {
   // The executor runs these.
   kRead,
   kWrite,            // INSERT, UPDATE, DELETE, TRUNCATE, or a SELECT that calls a job function that writes.
-  kDdl,              // Of tables, indexes, views and triggers; also REINDEX and ANALYZE.
+  kDdl,              // Of objects other than procedures and users; also ANALYZE, SET CONSTRAINTS and the like.
   kCall,             // ProcedureDetails: name
   kCreateProcedure,  // ProcedureDetails
   kDropProcedure,    // ProcedureDetails: name, if_exists
@@ -142,6 +142,7 @@ struct ParsedStatement {
   size_t token_count = 0;
   Locking locking = Locking::kNone;
   bool has_returning = false;
+  bool reads_settings = false;  // Its text names a part of the catalog, or a function of the session.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

@@ -115,8 +115,9 @@ struct ResultItem {
 // An item of FROM, or the target of a statement: a name, a subquery or a join.
 struct TableReference {
   TokenRange name_range;
-  std::string schema;
-  std::string name;
+  std::string schema;  // In lower case.
+  std::string name;    // The stored name, or that of a system table.
+  size_t schema_prefix_size = 0;  // Of "schema." in `name`.
   std::unique_ptr<Query> query;
   std::unique_ptr<Join> join;
   std::string alias;
@@ -126,6 +127,8 @@ struct TableReference {
   std::vector<Expression> calls;  // Of other functions, which `name_range` spans. Several are in ROWS FROM.
   bool has_ordinality = false;
   bool is_lateral = false;
+
+  std::string get_visible_name() const { return alias.empty() ? name.substr(schema_prefix_size) : alias; }
 };
 
 struct Join {

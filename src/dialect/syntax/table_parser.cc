@@ -33,29 +33,30 @@ TableDefinition Parser::parse_table_definition() {
   TableDefinition table;
   cursor_.expect_token("(");
   do {
-    if (cursor_.peek_token().is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
-      while (parse_constraint(table, nullptr)) {
-      }
-    } else {
-      parse_column_definition(table);
-      check_column_count(table.columns.size());
-    }
+    parse_table_element(table);
   } while (cursor_.accept_token(","));
   cursor_.expect_token(")");
   return table;
+}
+
+void Parser::parse_table_element(TableDefinition& table) {
+  if (cursor_.peek_token().is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"}) ||
+      (cursor_.peek_token().is("EXCLUDE") && cursor_.peek_token(1).is_any({"USING", "("}))) {
+    while (parse_constraint(table, nullptr)) {
+    }
+  } else {
+    parse_column_definition(table);
+    check_column_count(table.columns.size());
+  }
 }
 
 void Parser::parse_column_definition(TableDefinition& table) {
   ColumnDefinition column{.name = cursor_.read_name()};
   const uint32_t type_begin = cursor_.get_index();
   while (is_at_name() && !cursor_.peek_token().is("GENERATED")) cursor_.read_token();
-  if (cursor_.accept_token(".")) {
-    if (!cursor_.get_token(type_begin).is("pg_catalog"))
-      cursor_.throw_error(type_begin, make_unknown_type_error(cursor_.peek_token().text));
-    rewriter_.erase_range(cursor_.get_range_from(type_begin));
-    cursor_.read_name();
-  }
+  if (cursor_.accept_token(".")) cursor_.read_name();
   cursor_.skip_type_suffixes();
+  cursor_.accept_token("ARRAY");
   column.type_range = cursor_.get_range_from(type_begin);
   std::string type_name;
   for (uint32_t index = type_begin; index < cursor_.get_index(); ++index) {
@@ -94,8 +95,7 @@ void Parser::parse_generated_clause(ColumnDefinition& column) {
     cursor_.accept_sequence({"GENERATED", "BY", "DEFAULT"});
   cursor_.expect_token("AS");
   if (cursor_.accept_token("IDENTITY")) {
-    if (cursor_.peek_token().is("("))
-      cursor_.throw_unsupported(cursor_.get_index(), "an option of an identity column");
+    if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();  // The executor applies these options.
     column.identity_range = cursor_.get_range_from(begin);
     return;
   }
@@ -125,13 +125,17 @@ bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* co
   const bool is_named = cursor_.accept_token("CONSTRAINT");
   if (is_named) constraint.name = cursor_.read_name();
   if (column != nullptr) constraint.columns = {column->name};
+  if (column == nullptr) refuse_keywords({"EXCLUDE"});
   if (cursor_.accept_token("CHECK")) {
     constraint.condition = parse_parenthesized_expression();
   } else if (cursor_.peek_token().is_any({"PRIMARY", "UNIQUE"})) {
     constraint.kind =
         cursor_.read_token().is("UNIQUE") ? ConstraintKind::kUnique : ConstraintKind::kPrimaryKey;
     if (constraint.kind == ConstraintKind::kPrimaryKey) cursor_.expect_token("KEY");
+    if (cursor_.accept_sequence({"NULLS", "NOT"})) cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
+    if (cursor_.accept_sequence({"NULLS", "DISTINCT"})) rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
     if (column == nullptr) constraint.columns = parse_key_columns();
+    refuse_keywords({"INCLUDE"}, "Create a unique index instead.");
   } else if (cursor_.peek_token().is(column == nullptr ? "FOREIGN" : "REFERENCES")) {
     if (cursor_.accept_sequence({"FOREIGN", "KEY"})) constraint.columns = parse_key_columns();
     parse_references(constraint);

@@ -114,24 +114,40 @@ std::vector<std::string> TokenCursor::read_name_list() {
   return names;
 }
 
+DeclaredType TokenCursor::get_written_type(TokenRange range) const {
+  std::string schema;
+  if (get_token(range.begin + 1).is(".")) {
+    schema = fold_identifier(get_token(range.begin));
+    range.begin += 2;
+  }
+  const std::string_view text = get_text(range);
+  if (schema.empty() || schema == "pg_catalog") {
+    if (const DeclaredType type = parse_written_type(text, type_names_); type.type != Type::kUnknown && !is_enum_type(type.type)) return type;
+  }
+  const std::string name = fold_identifier(get_token(range.begin));
+  const Type type = enum_lookup_ ? enum_lookup_(schema.empty() || schema == "public" ? name : schema + "." + name) : Type::kUnknown;
+  if (type == Type::kUnknown) throw_error(range.begin, make_unknown_type_error(text));
+  if (range.end != range.begin + 1) throw_unsupported(range.begin, "an array of an enum, or an enum with a modifier,");
+  return {type};
+}
+
 DeclaredType TokenCursor::read_type() {
-  accept_sequence({"pg_catalog", "."});
   const uint32_t begin = index_;
+  if (accept_token("ANY")) return {};
+  if (peek_token(1).is(".")) index_ += 2;
   accept_token("NATIONAL");
   read_folded_name();
   accept_any({"PRECISION", "VARYING"});
   skip_type_suffixes();
-  const std::string_view name = get_text(get_range_from(begin));
-  const DeclaredType type = parse_written_type(name, type_names_);
-  if (type.type == Type::kUnknown && !equals_ignoring_case(name, "ANY"))
-    throw_error(begin, make_unknown_type_error(name));
-  return type;
+  return get_written_type(get_range_from(begin));
 }
 
 void TokenCursor::skip_type_suffixes() {
   if (peek_token().is("(")) skip_parentheses();
   if (!accept_sequence({"WITH", "TIME", "ZONE"})) accept_sequence({"WITHOUT", "TIME", "ZONE"});
-  accept_sequence({"[", "]"});
+  // PostgreSQL ignores the declared size and number of dimensions.
+  while (accept_sequence({"[", "]"}) || (peek_token(1).kind == TokenKind::kNumber && accept_sequence({"[", peek_token(1).text, "]"}))) {
+  }
 }
 
 void TokenCursor::throw_syntax_error() const {

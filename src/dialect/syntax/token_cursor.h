@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "dialect/syntax/tokenizer.h"
 #include "dialect/types/types.h"
+#include <functional>
 
 namespace quorate::sql {
 
@@ -33,6 +34,10 @@ class TokenCursor {
 
   TypeNames get_type_names() const { return type_names_; }
   void set_type_names(TypeNames type_names) { type_names_ = type_names; }
+  // `lookup` takes a stored name, and returns kUnknown if no enum has it.
+  void set_enum_lookup(std::function<Type(const std::string&)> lookup) { enum_lookup_ = std::move(lookup); }
+  // The type that `range` names: a built-in one, or else an enum. Throws for any other.
+  DeclaredType get_written_type(TokenRange range) const;
   // Makes read_name return each name as it is written.
   void keep_name_case() { keeps_name_case_ = true; }
 
@@ -81,6 +86,7 @@ class TokenCursor {
   uint32_t index_ = 0;
   TypeNames type_names_ = TypeNames::kPostgres;
   bool keeps_name_case_ = false;
+  std::function<Type(const std::string&)> enum_lookup_;
 };
 
 // n of the kParameter token $n at `token_index`.

@@ -42,7 +42,15 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kSingleChar, Type::kSingleCharArray, 1, "\"char\"", "char"},
     {Type::kInt2Vector, Type::kUnknown, -1, "int2vector", "int2vector"},
     {Type::kOidVector, Type::kUnknown, -1, "oidvector", "oidvector"},
+    {Type::kRegClass, Type::kUnknown, 4, "regclass", "regclass"},
+    {Type::kRegType, Type::kUnknown, 4, "regtype", "regtype"},
+    {Type::kRegProc, Type::kUnknown, 4, "regproc", "regproc"},
+    {Type::kRegProcedure, Type::kUnknown, 4, "regprocedure", "regprocedure"},
+    {Type::kRegNamespace, Type::kUnknown, 4, "regnamespace", "regnamespace"},
+    {Type::kRegRole, Type::kUnknown, 4, "regrole", "regrole"},
 });
+
+constexpr std::string_view kEnumPrefix = "quorate_enum_";
 
 const TypeProperties* find_properties(Type type, Type TypeProperties::* field = &TypeProperties::type) {
   const auto* properties = std::ranges::find(kTypes, type, field);
@@ -84,6 +92,7 @@ Type find_sqlite_type(std::string_view name) {
       {kStoredFloatType, Type::kFloat8},
       {kStoredFloat4Type, Type::kFloat4},
       {kStoredSingleCharType, Type::kSingleChar},
+      {kStoredIntervalType, Type::kInterval},
       {"numeric", Type::kNumeric},
       {"numeric text", Type::kNumeric},
       {"decimal", Type::kNumeric},
@@ -91,6 +100,8 @@ Type find_sqlite_type(std::string_view name) {
       {"interval", Type::kUnknown},
       {"point", Type::kUnknown}};
   if (const auto entry = kTypesByName.find(name); entry != kTypesByName.end()) return entry->second;
+  if (uint32_t oid = 0; name.starts_with(kEnumPrefix) && parse_number(split_once(name.substr(kEnumPrefix.size()), ' ').first, oid) && is_enum_type(Type{oid}))
+    return Type{oid};
   // SQLite's rules of affinity, in their order.
   const auto contains = [&](std::string_view part) { return name.find(part) != std::string_view::npos; };
   if (contains("int")) return Type::kInt8;
@@ -179,13 +190,13 @@ TypeName split_type_name(std::string_view name) {
   static const RE2 kArraySuffix(R"((\s*\[\s*\d*\s*\])+\s*$|\s+array(\s*\[\s*\d*\s*\])?\s*$)");
   TypeName parts{to_lower(name)};
   std::string& words = parts.words;
-  if (contains_character(words, '[') || words.find("array") != std::string::npos)
-    parts.is_array = RE2::Replace(&words, kArraySuffix, "");
   const size_t open = words.find('(');
   if (const size_t close = words.find(')', open); close != std::string::npos) {
     parts.modifiers = words.substr(open + 1, close - open - 1);
     words.replace(open, close - open + 1, " ");
   }
+  if (contains_character(words, '[') || words.find("array") != std::string::npos)
+    parts.is_array = RE2::Replace(&words, kArraySuffix, "");
   words = absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " ");
   return parts;
 }
@@ -255,10 +266,10 @@ Error make_unknown_type_error(std::string_view name) {
 std::string format_type_name(const DeclaredType& type) {
   if (const Type element = get_element_type(type.type);
       element != Type::kUnknown && !is_vector_type(type.type)) {
-    return format_type_name({element}) + "[]";
+    return format_type_name({element, type.length, type.scale}) + "[]";
   }
   const TypeProperties* properties = find_properties(type.type);
-  if (properties == nullptr) return "any";
+  if (properties == nullptr) return is_enum_type(type.type) ? "anyenum" : "any";
   std::string name(properties->name);
   if (has_fractional_seconds(type.type) && type.scale >= 0)
     return name.insert(name.find(' '), fmt::format("({})", type.scale));
@@ -273,7 +284,7 @@ Type get_type_from_oid(uint32_t oid) {
   if (oid == 0 || oid == kUnknownOid) return Type::kUnknown;
   if (oid == kNameOid) return Type::kText;
   const auto type = static_cast<Type>(oid);
-  if (find_properties(type) != nullptr || get_element_type(type) != Type::kUnknown) return type;
+  if (find_properties(type) != nullptr || get_element_type(type) != Type::kUnknown || is_enum_type(type)) return type;
   throw SqlException(sqlstate::kFeatureNotSupported,
                      fmt::format("the type with OID {} is not supported", oid));
 }
@@ -285,6 +296,10 @@ uint32_t get_type_oid(Type type) {
 int16_t get_type_size(Type type) {
   const TypeProperties* properties = find_properties(type);
   return properties != nullptr ? properties->size : int16_t{-1};
+}
+
+std::string format_enum_name(Type type) {
+  return fmt::format("{}{}", kEnumPrefix, get_type_oid(type));
 }
 
 Type get_element_type(Type array_type) {

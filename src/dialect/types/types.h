@@ -52,6 +52,7 @@ inline constexpr DeclaredType kIntegerType{.type = Type::kInt8, .resolves_as_int
 inline constexpr std::string_view kStoredFloatType = "quorate_float blob";
 inline constexpr std::string_view kStoredFloat4Type = "quorate_float4 blob";
 inline constexpr std::string_view kStoredSingleCharType = "quorate_char text";
+inline constexpr std::string_view kStoredIntervalType = "quorate_duration text";
 
 // What the type names and integer literals of a statement mean.
 enum class TypeNames : uint8_t {
@@ -97,6 +98,18 @@ int16_t get_type_size(Type type);
 inline bool is_vector_type(Type type) {
   return type == Type::kInt2Vector || type == Type::kOidVector;
 }
+
+inline bool is_object_name_type(Type type) {
+  using enum Type;
+  return type == kRegClass || type == kRegType || type == kRegProc || type == kRegProcedure || type == kRegNamespace || type == kRegRole;
+}
+
+// Enums are the only types that users create. See catalog/enums.h.
+inline bool is_enum_type(Type type) {
+  return static_cast<uint32_t>(type) >= 16384;
+}
+// The name of an enum in sqlite_schema, and that of its collation.
+std::string format_enum_name(Type type);
 
 // Each returns kUnknown if there is no such type.
 Type get_element_type(Type array_type);

@@ -262,6 +262,7 @@ Value read_value(BinaryReader& reader, Type type) {
       reader.check_format(reader.read_integer<uint8_t>() == kJsonbVersion);
       return reader.read_rest();
     default:
+      if (is_object_name_type(type)) return read_value(reader, Type::kOid);
       const Type element_type = get_element_type(type);
       return element_type == Type::kUnknown ? reader.read_rest() : read_array(reader, element_type);
   }
@@ -413,6 +414,10 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
       append_integer<uint8_t>(output, kJsonbVersion);
       return append_storage_class(output, value);
     default:
+      if (is_object_name_type(type)) {
+        throw SqlException(sqlstate::kFeatureNotSupported,
+                           fmt::format("the binary format of type {} is not supported: cast it to oid or text", format_type_name({type})));
+      }
       const Type element_type = get_element_type(type);
       if (element_type == Type::kUnknown) return append_storage_class(output, value);
       append_binary_array(output, parse_array(std::get<std::string>(value), element_type), element_type);

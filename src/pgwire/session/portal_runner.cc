@@ -136,6 +136,12 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
+  if (prepared.parsed.reads_settings) {
+    for (auto& [name, value] : context_.settings.list_all(/*includes_custom=*/true))
+      statement.settings.push_back({std::move(name), std::move(value)});
+    statement.settings.push_back({sql::kDatabaseSetting, context_.resources.database_name});
+    statement.settings.push_back({sql::kProcessIdSetting, std::to_string(context_.cancel_key.process_id)});
+  }
   // A query may write through a view.
   statement.is_read_only.value =
       context_.settings.get_values().is_read_only() || !context_.account.is_confirmed;

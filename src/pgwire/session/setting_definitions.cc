@@ -155,13 +155,13 @@ Text apply_bytea_output(SettingValues& /*values*/, std::string_view text) {
   return is_any_of(text, {"hex"}) ? Text("hex") : std::nullopt;
 }
 
-// Only `public` exists. A path without any user schema is for qualified names, as in the output of pg_dump.
+// An unqualified name is always in `public`. A path without any user schema is for qualified names, as in the output of pg_dump.
 Text apply_search_path(SettingValues& /*values*/, std::string_view text) {
   bool has_other_schema = false;
   for (const auto item : absl::StrSplit(std::string(text), ',')) {
     const std::string_view name = sql::strip_whitespace({item.data(), item.size()});
-    if (is_any_of(name, {"public"}) || name == R"("public")") return std::string(text);
-    has_other_schema |= !is_any_of(name, {"", R"("")", "pg_catalog", "pg_temp"});
+    if (is_any_of(name, {"public"}) || name == R"("public")") break;
+    has_other_schema |= !is_any_of(name, {"", R"("")", "pg_catalog", "pg_temp", "$user", R"("$user")"});
   }
   return has_other_schema ? std::nullopt : Text(text);
 }
@@ -174,6 +174,15 @@ Text apply_extra_float_digits(SettingValues& /*values*/, std::string_view text) 
 // No result is an interval, and only sql_standard changes the input syntax.
 Text apply_interval_style(SettingValues& /*values*/, std::string_view text) {
   return is_any_of(text, {"postgres", "postgres_verbose", "iso_8601"}) ? Text(to_lower(text)) : std::nullopt;
+}
+
+// For a setting of pg_dump's output whose feature Quorate lacks.
+Text apply_empty_text(SettingValues& /*values*/, std::string_view text) {
+  return text.empty() ? Text("") : std::nullopt;
+}
+
+Text apply_zero(SettingValues& /*values*/, std::string_view text) {
+  return text == "0" ? Text(text) : std::nullopt;
 }
 
 // For a setting that drivers send and that has no effect here.
@@ -193,10 +202,13 @@ std::span<const SettingDefinition> get_setting_definitions() {
   static const std::vector<SettingDefinition> kDefinitions = {
       {"application_name", "", apply_any_text, "", kReported},
       {"bytea_output", "hex", apply_bytea_output, "hex"},
+      {"check_function_bodies", "on", apply_any_text},
       {"client_encoding", "UTF8", apply_client_encoding, "UTF8", kReported},
       {"client_min_messages", "notice", apply_any_text},
       {"DateStyle", kDefaultDateStyle, apply_date_style, "ISO, optionally with one of MDY, DMY and YMD",
        kReported},
+      {"default_table_access_method", "heap", apply_any_text},
+      {"default_tablespace", "", apply_empty_text, "the empty text"},
       {"default_transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"default_transaction_read_only", "off", apply_default_read_only, kBooleans, kReported},
       {"extra_float_digits", "1", apply_extra_float_digits, "1, 2 or 3"},
@@ -215,18 +227,22 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"quorate.priority", "normal", apply_priority, kPriorities},
       {"quorate.read_consistency", "linearizable", apply_read_consistency, "linearizable or session"},
       {"quorate.request_id", "", apply_request_id, "text of 1 byte or more"},
-      {"search_path", "public", apply_search_path, "a list that includes public"},
+      {"row_security", "on", apply_any_text},
+      {"search_path", "public", apply_search_path, "a list that starts with public"},
       {"server_encoding", "UTF8", nullptr, "", kReported},
       {"server_version", "15.0", nullptr, "", kReported},
       {"server_version_num", "150000"},
       {"session_authorization", "", nullptr, "", kReported},
       {"standard_conforming_strings", "on", apply_standard_strings, "on", kReported},
       {"statement_timeout", "0", apply_statement_timeout, kDurations},
+      {"synchronize_seqscans", "off", apply_any_text},
       {"tcp_user_timeout", "0", apply_tcp_user_timeout, kDurations},
       {"TimeZone", "UTC", apply_time_zone, "a name such as UTC or America/New_York, or hours east of UTC",
        kReported},
       {"transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"transaction_read_only", "off", apply_read_only, kBooleans},
+      {"transaction_timeout", "0", apply_zero, "0"},
+      {"xmloption", "content", apply_any_text},
   };
   return kDefinitions;
 }

@@ -101,11 +101,17 @@ std::optional<std::pair<std::string, std::string>> Settings::find(std::string_vi
   return std::pair(definition == nullptr ? key : std::string(definition->name), std::move(*text));
 }
 
-NameValuePairs Settings::list_all() const {
+NameValuePairs Settings::list_all(bool includes_custom) const {
   NameValuePairs settings;
   for (const SettingDefinition& definition : get_setting_definitions()) {
     settings.push_back(*find(definition.name));
   }
+  if (!includes_custom) return settings;
+  std::set<std::string> keys = custom_keys_;
+  for (const auto& [key, text] : get_values().texts) {
+    if (find_definition(key) == nullptr) keys.insert(key);
+  }
+  for (const std::string& key : keys) settings.push_back(*find(key));
   return settings;
 }
 

@@ -52,7 +52,7 @@ class Settings {
 
   // Returns the name as PostgreSQL capitalizes it, and the value. The caller answers kCommitIndexSetting.
   std::optional<std::pair<std::string, std::string>> find(std::string_view name) const;
-  NameValuePairs list_all() const;
+  NameValuePairs list_all(bool includes_custom = false) const;
 
   // Resets the setting if `value` is absent.
   void set(std::string_view name, std::optional<std::string_view> value, bool is_local);

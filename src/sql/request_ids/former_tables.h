@@ -6,9 +6,8 @@
 
 namespace quorate::sql {
 
-// Call before `plan`, a DROP or ALTER statement, changes `subject`.
-void retain_table_columns(TransactionContext& context, const StatementPlan& plan,
-                          const SchemaObject& subject);
+// Call before a DROP or ALTER statement changes the table or the view `name`.
+void retain_table_columns(TransactionContext& context, const std::string& name);
 
 // Describes `plan` with the latest schema that it fits, if it has a request ID and there is one.
 std::optional<StatementDescription> describe_former_statement(TransactionContext& context,

@@ -12,6 +12,7 @@
 namespace quorate::sql {
 namespace {
 
+constexpr std::string_view kCCollationSql = "COLLATE BINARY";
 constexpr std::string_view kSequenceNamePrefix = "serial_";
 constexpr std::string_view kSequenceNameCounter = "sequence";
 
@@ -74,6 +75,8 @@ const Table* SchemaCache::find_table(std::string_view name) {
     table.is_strict =
         table.view_sql.empty() && has_name(std::string_view(sql).substr(sql.rfind(')') + 1), "STRICT");
   }
+  const bool has_c_collation = sql.starts_with("CREATE TABLE") && sql.find(kCCollationSql) != std::string::npos;
+  const StoredTable stored = has_c_collation ? parse_stored_table(sql) : StoredTable();
   const auto is_key = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]) != 0; };
   const bool has_one_key_column = std::ranges::count_if(columns, is_key) == 1;
   for (const Row& row : columns) {
@@ -93,6 +96,7 @@ const Table* SchemaCache::find_table(std::string_view name) {
     TableColumn& column = table.columns.back();
     if (Token{.text = column.name}.is_any({"true", "false"})) column.sql_name = column_name;
     column.name = fold_stored_column_name(column.name, sql);
+    column.has_c_collation = has_c_collation && stored.columns.at(table.columns.size() - 1).collation_sql == kCCollationSql;
     if (!is_rowid) continue;
     const std::optional<Type> key_type = find_rowid_type(sql);
     if (key_type) column.type = {*key_type};
