@@ -38,7 +38,6 @@ class CompiledStatement {
   std::vector<std::string> orphan_queries_;
   TrackingOptions tracking_;
   std::optional<direct::DirectStatement> direct_;  // Of `prepared_`.
-  bool skips_locked_rows_ = false;
   bool calls_setval_ = false;
   bool exposes_page_numbers_ = false;
 };

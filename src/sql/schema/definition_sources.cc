@@ -209,6 +209,10 @@ void replace_view(TransactionContext& context, const SchemaObject& view, const s
     return std::tuple(type.declared, type.is_stored_form, type.is_not_null, type.typing);
   };
   ResolvedColumns new_columns = list_columns();
+  if (new_columns.size() > old_columns.size() && !old_columns.empty()) {
+    const std::string added_name = context.schema.find_table(view.name)->columns[old_columns.size()].name;
+    follow_column_change(context, context.schema.get_store().find_entry({kView}, view.name).value(), added_name, "");
+  }
   new_columns.resize(old_columns.size());
   if (std::ranges::equal(old_columns, new_columns, {}, get_properties, get_properties)) return;
   std::vector<SchemaObject> readers = context.schema.list_objects();

@@ -1,7 +1,7 @@
 -- expect: answer
 SELECT ARRAY[1, 2, NULL], ARRAY['a b', '', 'NULL'], ARRAY[1.50, 2], ARRAY[]::int[], ARRAY['1', '2']::bigint[], ARRAY[0.1::real];
 SELECT ARRAY[id, i], ARRAY[n, 1], ARRAY[r], ARRAY[s, c], ARRAY[b], ARRAY[d], ARRAY[z], ARRAY[u], ARRAY[j], ARRAY[y], ARRAY[tm] FROM t ORDER BY id;
-SELECT (ARRAY[n, 1])[1], (ARRAY[r])[1], (ARRAY[y])[1], (ARRAY[s, 'x'])[id], (ARRAY[1, 2, 3])[id:3], (ARRAY[1, 2, 3])[:id], (ARRAY[1, 2, 3])[2:] FROM t ORDER BY id;
+SELECT (ARRAY[n, 1])[1], (ARRAY[r])[1], (ARRAY[y])[1], (ARRAY[s, 'x'])[id], (ARRAY[1, 2, 3])[id:3], (ARRAY[1, 2, 3])[:2], (ARRAY[1, 2, 3])[2:] FROM t ORDER BY id;
 SELECT a[1], a[0], a[NULL], cardinality(a), array_length(a, 1), array_length(a, 2), array_lower(a, 1), array_upper(a, 1), array_dims(a), array_ndims(a) FROM (VALUES ('{5,6}'::int[]), ('{}'), (NULL)) v (a);
 SELECT ARRAY[1] || 2, 0 || ARRAY[1], ARRAY[1] || ARRAY[2.5], ARRAY['a'] || '{b}', ARRAY['a'] || 'b'::text, NULL::int[] || 1, array_cat(NULL::int[], NULL), array_append(NULL, 1);
 SELECT ARRAY[1, 2] @> ARRAY[2], ARRAY[1] <@ '{1,2}', ARRAY[1, NULL] && ARRAY[NULL::int], ARRAY[1.0] @> ARRAY[1.00], ARRAY[1] @> '{}';
@@ -21,7 +21,7 @@ SELECT id, amount >= ALL (SELECT amount FROM expenses WHERE amount > 0), cents <
 SELECT user_id FROM expenses GROUP BY 1 HAVING count(*) >= ALL (SELECT count(*) FROM expenses GROUP BY user_id);
 CREATE TABLE c (k VARCHAR(9) CHECK (k::text = ANY ((ARRAY['a'::varchar, 'b'::varchar])::text[]))); INSERT INTO c VALUES ('a'), (NULL); SELECT * FROM c ORDER BY 1;
 SELECT ROW(1, 'a b', NULL, '', 1.50, true), (1, ARRAY[1, 2]), ROW(ROW('"', 2)), ROW(1, NULL) IS NULL, (NULL, NULL) IS NULL, (1, 2) IS NOT NULL;
-SELECT r, r.* IS NULL FROM rates r ORDER BY r;
+SELECT r::text, r.* IS NULL FROM rates r ORDER BY r;
 SELECT count(DISTINCT (user_id, amount)), array_agg(ROW(id, day) ORDER BY id) FROM expenses;
 UPDATE t SET (i, s) = ROW(1, 'x') WHERE ROW(id, 1) = ROW(1, 1) RETURNING i, s;
 

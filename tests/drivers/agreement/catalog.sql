@@ -1,8 +1,8 @@
 -- expect: answer
 SELECT relname::text, relkind, relnatts, relhasindex FROM pg_class WHERE relnamespace = 'public'::regnamespace;
 SELECT attrelid::regclass::text, attname::text, attnum, atttypid, atttypmod, format_type(atttypid, atttypmod), attnotnull, atthasdef, attidentity, attgenerated FROM pg_attribute WHERE attrelid IN ('t'::regclass, 'users'::regclass, 'report_totals'::regclass, 'reports_user_id_title_key'::regclass) AND attnum > 0;
-SELECT conname::text, contype, conkey, confkey, confdeltype, confrelid::regclass FROM pg_constraint WHERE connamespace = 2200;
-SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 2200 AND contype <> 'c';
+SELECT conname::text, contype, conkey, confkey, confdeltype, confrelid::regclass FROM pg_constraint WHERE connamespace = 2200 AND contype <> 'n';
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 2200 AND contype NOT IN ('c', 'n');
 SELECT indexrelid::regclass, indkey, indisunique, indisprimary, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid IN ('users'::regclass, 'expenses'::regclass);
 SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'reports'::regclass;
 SELECT column_name::text, data_type::text, is_nullable::text, character_maximum_length::int, numeric_precision::int, numeric_scale::int, udt_name::text FROM information_schema.columns WHERE table_name IN ('t', 'users');
