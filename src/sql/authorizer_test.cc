@@ -90,7 +90,6 @@ TEST_F(AccessTest, RefusesWhatDiffersBetweenNodes) {
                            "SELECT * FROM pragma_database_list",
                            "PRAGMA foreign_keys = OFF",
                            "ATTACH ':memory:' AS other",
-                           "VACUUM",
                            "CREATE TEMP VIEW v AS SELECT 1",
                            "CREATE TABLE temp.u (a INTEGER)",
                            "CREATE TRIGGER temp.r AFTER INSERT ON main.t BEGIN SELECT 1; END",

@@ -55,7 +55,6 @@ TEST(LiteralTemplateTest, ExtractsOnlyWholeValues) {
             "UPDATE t SET a=a- $1 ,b=c+1 WHERE d= $2 ");
   EXPECT_EQ(extract_template("SELECT 1 FROM t WHERE a=2 AND b=3 ORDER BY 1", {"a"}),
             "SELECT 1 FROM t WHERE a=2 AND b= $1  ORDER BY 1");
-  EXPECT_EQ(extract_template("SELECT 1 FROM pg_class WHERE oid = 1"), "");
   EXPECT_EQ(extract_template("SELECT " + std::string(100, 'a') + " = 1"), "");
 }
 

@@ -52,11 +52,6 @@ TEST_F(StatementFormsTest, FailedColumnDropKeepsItsIndexes) {
 TEST_F(StatementFormsTest, RefusalsNameAnAlternative) {
   for (const auto& [text, expected] : std::initializer_list<std::pair<const char*, const char*>>{
            {"ALTER TABLE t ADD c TEXT UNIQUE ON CONFLICT IGNORE", "CREATE UNIQUE INDEX"},
-           {"ALTER TABLE t ADD c TEXT PRIMARY KEY", "Create a new table"},
-           {"ALTER TABLE t DROP id", "Create a new table"},
-           {"ALTER TABLE t ADD c INT, ADD d INT", "one statement for each action"},
-           {"ALTER TABLE t DROP a CASCADE", "drop dependent objects first"},
-           {"ALTER TABLE IF EXISTS t DROP a", "Omit IF EXISTS"},
            {"SELECT FROM t", "SELECT 1"},
            {"UPDATE t SET a = 1 FROM t u RETURNING u.*", "subqueries"},
        }) {

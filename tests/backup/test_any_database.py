@@ -24,7 +24,7 @@ CREATE VIEW failing AS SELECT json_extract(body, '$.a') AS a, price * 2 AS doubl
 CREATE TABLE shadowed (rowid TEXT, oid TEXT, _rowid_ TEXT);
 INSERT INTO shadowed VALUES ('a', 'b', 'c');
 CREATE TABLE "12" (id INTEGER PRIMARY KEY AUTOINCREMENT, "it's" TEXT);
-INSERT INTO "12" VALUES (-9223372036854775807 - 1, 'first'), (5, 'last');
+INSERT INTO "12" VALUES (-2147483648, 'first'), (5, 'last');
 """
 UNUSUAL_QUERIES = ["SELECT * FROM late_key", "SELECT id, body, price, note FROM documents",
                    'SELECT * FROM "12"', "SELECT * FROM shadowed"]

@@ -13,7 +13,7 @@ def test_integer_and_float_arithmetic_stays_in_an_export(deploy, tmp_path):
     deployment = deploy()
     deployment.start_nodes()
     deployment.nodes[0].query("""
-        CREATE TABLE trips (cents INTEGER CHECK (cents % 5 = 0), miles REAL,
+        CREATE TABLE trips (cents INTEGER CHECK (cents % 5 = 0), miles DOUBLE PRECISION,
                             half INTEGER AS ((cents + 1) / 2));
         CREATE TABLE audit (doubled INTEGER);
         CREATE INDEX trips_by_cost ON trips (miles * 0.5);

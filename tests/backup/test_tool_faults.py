@@ -166,9 +166,9 @@ def test_verify_checks_the_indexes_of_a_table_whose_virtual_column_fails(deploy)
 def test_export_has_every_intact_page_between_damaged_ones(deploy, tmp_path):
     deployment = start_deployment(deploy)
     [node] = deployment.nodes
-    node.query(f"""CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT);
+    node.query(f"""CREATE TABLE notes (id BIGINT PRIMARY KEY, text TEXT);
                    INSERT INTO notes
-                   SELECT (i - 9000) * (i - 9000) * (i - 9000), printf('row%06d%.100c', i, 'x')
+                   SELECT (i::bigint - 9000) * (i - 9000) * (i - 9000), printf('row%06d%.100c', i, 'x')
                    FROM ({make_series(20000)})""")
     deployment.stop_node(node)
     contents = bytearray(find_database_file(node).read_bytes())

@@ -2,6 +2,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/jsonb.h"
 #include "dialect/types/record.h"
+#include "base/sqlstate.h"
 
 namespace quorate::sql {
 namespace {
@@ -31,8 +32,20 @@ Value test_fields(Arguments arguments) {
                           [](const RecordField& field) { return is_null(field.value) == expects_nulls; })};
 }
 
+// Resolution does not know the types of a record's fields, so it assumes a bigint.
+Value get_integer_field(Arguments arguments) {
+  if (is_null(arguments[0]) || is_null(arguments[1])) return {};
+  for (RecordField& field : parse_record(get_text_argument(arguments[0]))) {
+    if (field.name != get_text_argument(arguments[1])) continue;
+    if (is_integer_type(field.type)) return std::move(field.value);
+    throw SqlException(sqlstate::kFeatureNotSupported, "selecting a record's field that is not an integer is not supported");
+  }
+  throw SqlException(sqlstate::kUndefinedColumn, "the record has no field " + get_text_argument(arguments[1]));
+}
+
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_record", -1, build_record},
+    {"quorate_integer_field", 2, get_integer_field},
     {"quorate_record_has_no_value", 1, test_fields<true>},
     {"quorate_record_has_no_null", 1, test_fields<false>},
 });

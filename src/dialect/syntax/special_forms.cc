@@ -135,6 +135,12 @@ void Parser::lower_interval_cast(const Expression& cast, std::string_view modifi
 // one of the special forms.
 bool Parser::parse_keyword_arguments(Expression& call) {
   const Token& name = cursor_.get_token(call.token_index);
+  if (name.is("_pg_expandarray")) {
+    const std::string_view array = parse_source();
+    cursor_.expect_token(")");
+    add_lowering(call.range.begin, fmt::format(R"("?element"(unnest({0}), generate_series(1, cardinality({0}))))", array));
+    return true;
+  }
   if (!name.is_any({"POSITION", "SUBSTRING", "TRIM", "OVERLAY", "make_interval"})) return false;
   bool has_keyword = false;
   for (uint32_t distance = 0, depth = 1;

@@ -60,7 +60,7 @@ TEST(StatementTest, RefusesWithSqlstate) {
   const std::initializer_list<std::pair<const char*, const char*>> cases = {
       {"PRAGMA foreign_keys = 0", "0A000"},
       {"ATTACH 'f' AS d", "0A000"},
-      {"VACUUM", "0A000"},
+      {"ALTER TRIGGER t", "0A000"},
       {"CREATE TEMP TABLE t (a)", "0A000"},
       {"WITH d AS (DELETE FROM t RETURNING *) SELECT * FROM d", "0A000"},
       {"COPY t FROM 'file'", "0A000"},

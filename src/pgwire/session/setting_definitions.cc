@@ -226,6 +226,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"jit", "off", apply_any_text},
       {"lock_timeout", "0", apply_lock_timeout, kDurations},
       {"max_identifier_length", "63"},
+      {"max_index_keys", "32"},
       {"password_encryption", "scram-sha-256"},
       {"quorate.min_commit_index", "0", apply_min_commit_index, "an integer of 0 or more"},
       {"quorate.priority", "normal", apply_priority, kPriorities},

@@ -136,7 +136,6 @@ bool CatalogStore::has_table() {
 
 const Entries& CatalogStore::get_derived_entries() {
   if (derived_entries_) return *derived_entries_;
-  if (is_adopted_) return derived_entries_.emplace();
   const std::vector<SchemaObject> objects = schema_.list_objects();
   std::map<std::string, std::vector<SchemaObject>> objects_by_table;
   for (const SchemaObject& object : objects) objects_by_table[to_lower(object.table_name)].push_back(object);
@@ -214,8 +213,7 @@ void CatalogStore::adopt_objects() {
     write_entry(entry);
     next_oid = std::max(next_oid, entry.oid + count_oids(entry));
   }
-  if (next_oid != kFirstUserOid) write_next_oid(next_oid);
-  is_adopted_ = true;
+  write_next_oid(next_oid);
 }
 
 void CatalogStore::write_entry(const CatalogEntry& entry) {

@@ -25,7 +25,7 @@ class CatalogStore {
   // Prefers the exact name to one in another case.
   std::optional<CatalogEntry> find_child(int64_t parent_oid, ObjectKind kind, std::string_view name);
 
-  // Stores the derived entries, unless the table exists or there is no object.
+  // Stores the derived entries, unless the table exists.
   void adopt_objects();
   // Assigns an OID unless `entry` has one. Returns the stored entry.
   CatalogEntry add_entry(CatalogEntry entry);
@@ -37,7 +37,6 @@ class CatalogStore {
   // sqlite_schema, by their names. Returns the relation's.
   CatalogEntry synchronize_relation(const std::string& name);
 
-  void end_change() { is_adopted_ = false; }
   void clear() { derived_entries_.reset(); }
 
  private:
@@ -52,7 +51,6 @@ class CatalogStore {
   SchemaCache& schema_;
   std::optional<std::vector<CatalogEntry>> derived_entries_;
   // The running schema change has called adopt_objects, so an object without an entry is a new one.
-  bool is_adopted_ = false;
 };
 
 }  // namespace quorate::sql

@@ -53,21 +53,24 @@ class SystemRowCursor {
 
   // SQLite checks the equality again.
   void start_scan(int filter_column, std::span<Value> arguments) {
-    const auto table_index = arguments.empty() || arguments[0] == Value() ? SIZE_MAX : static_cast<size_t>(get_integer_argument(arguments[0]));
-    if (table_index >= get_system_tables().size()) throw SqlException(sqlstate::kUndefinedTable, "there is no such system table");
-    rows_ = context_.schema.get_system_rows(make_catalog_context(context_), get_system_tables()[table_index]);
+    table_index_ = arguments.empty() || arguments[0] == Value() ? SIZE_MAX : static_cast<size_t>(get_integer_argument(arguments[0]));
+    if (table_index_ >= get_system_tables().size()) throw SqlException(sqlstate::kUndefinedTable, "there is no such system table");
+    rows_ = context_.schema.get_system_rows(make_catalog_context(context_), get_system_tables()[table_index_]);
     row_indexes_ = filter_column == kNoFilter ? rows_->list_all() : rows_->find_equal(filter_column, arguments[1]);
   }
 
   void advance_row() { row_indexes_ = row_indexes_.subspan(1); }
   bool is_at_end() const { return row_indexes_.empty(); }
   int64_t get_rowid() const { return row_indexes_.front(); }
-  Value get_column(int column) const { return rows_->get_value(row_indexes_.front(), column); }
+  Value get_column(int column) const {
+    return column == kMaxSystemColumnCount ? Value(static_cast<int64_t>(table_index_)) : rows_->get_value(row_indexes_.front(), column);
+  }
 
  private:
   static constexpr int kNoFilter = -1;
 
   TransactionContext& context_;
+  size_t table_index_ = 0;
   std::shared_ptr<IndexedRows> rows_;
   std::span<const uint32_t> row_indexes_;
 };

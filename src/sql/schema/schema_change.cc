@@ -15,7 +15,6 @@
 #include "sql/schema/truncation.h"
 #include "sql/writes/constraint_timing.h"
 #include "sqlite/authorizer.h"
-#include <absl/cleanup/cleanup.h>
 
 namespace quorate::sql {
 namespace {
@@ -182,7 +181,6 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
     set_constraint_timing(context, cursor);
     return tag;
   }
-  const absl::Cleanup end_change = [&] { context.schema.get_store().end_change(); };
   context.connection.run_as_ddl([&] {
     context.rows.begin_statement();
     context.schema.get_store().adopt_objects();

@@ -58,7 +58,7 @@ TEST(StoredTypesTest, IntegerAndBigintKeysAreTheRowid) {
                     "CREATE TABLE assigned (id BIGINT PRIMARY KEY AUTOINCREMENT)",
                     "ALTER TABLE narrow RENAME id TO key", "INSERT INTO narrow VALUES (2147483646)",
                     "INSERT INTO wide VALUES (5000000000)", "INSERT INTO assigned VALUES (5000000000)"});
-  EXPECT_EQ(database.run("SELECT count(*) FROM sqlite_schema WHERE type = 'index'"), "0");
+  EXPECT_EQ(database.run("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'sqlite_autoindex%'"), "0");
   EXPECT_EQ(database.run("SELECT rowid FROM wide"), "5000000000");
   EXPECT_EQ(list_result_types(database, "SELECT * FROM narrow, wide"),
             std::vector({Type::kInt4, Type::kInt8}));
