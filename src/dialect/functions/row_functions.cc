@@ -10,6 +10,8 @@
 #include "dialect/memory_size.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
+#include <absl/strings/str_split.h>
+#include "dialect/syntax/identifiers.h"
 
 namespace quorate::sql {
 namespace {
@@ -152,7 +154,13 @@ std::unique_ptr<RowSource> open_numeric_series(Arguments arguments) {
       });
 }
 
+std::unique_ptr<RowSource> open_keywords(std::span<Value> /*arguments*/) {
+  const std::vector<std::string> words = absl::StrSplit(std::string(get_reserved_keywords()), ' ');
+  return make_list_source({words.begin(), words.end()});
+}
+
 constexpr auto kRowFunctions = std::to_array<RowFunction>({
+    {"keywords", 0, open_keywords},
     {"value", 1, open_value, false},
     {"packed_rows", 1, open_packed_rows},
     {"integer_series", 3, open_integer_series},

@@ -26,6 +26,10 @@ constexpr const char* kKeywords =
 
 }  // namespace
 
+std::string_view get_reserved_keywords() {
+  return kKeywords;
+}
+
 std::string format_identifier(std::string_view name) {
   static const absl::flat_hash_set<std::string> kKeywordSet = absl::StrSplit(kKeywords, ' ');
   const bool is_plain = !name.empty() && name.find_first_of("0123456789") != 0 &&

@@ -11,4 +11,7 @@ std::string format_identifier(std::string_view name);
 // Formats each name, and joins them with commas.
 std::string format_identifiers(std::span<const std::string> names);
 
+// PostgreSQL's keywords that some position does not take for a name, separated by spaces.
+std::string_view get_reserved_keywords();
+
 }  // namespace quorate::sql

@@ -134,7 +134,7 @@ class ActivityCursor {
 
   static void choose_index(sqlite3_index_info& /*info*/) {}
   template <typename Arguments>
-  void start_scan(int /*index_number*/, const Arguments& /*arguments*/) {
+  void start_scan(int /*index_number*/, std::span<Value> /*arguments*/) {
     if (!rows_) rows_ = Rows::list_rows(context_);
     index_ = 0;
   }
