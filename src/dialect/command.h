@@ -54,8 +54,8 @@ struct Statement {
   std::vector<Value> parameters;
   std::string copy_data;  // The input of COPY FROM STDIN.
   std::optional<Expectation> expectation;
-  std::string time_zone;         // The session's TimeZone setting, or empty for UTC.
-  Unencoded<bool> is_read_only;  // Whether a write must fail when it runs on the client's node.
+  std::string time_zone;                 // The session's TimeZone setting, or empty for UTC.
+  Unencoded<bool> is_read_only;          // Whether a write must fail when it runs on the client's node.
   std::vector<SessionSetting> settings;  // Empty unless ParsedStatement::reads_settings.
 };
 

@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "dialect/syntax/statement.h"
 #include "dialect/catalog/catalog_entry.h"
+#include "dialect/syntax/statement.h"
 
 namespace quorate::sql {
 
@@ -50,7 +50,7 @@ struct SchemaObject {
 };
 
 struct EnumType {
-  std::string name;  // Empty once it is dropped.
+  std::string name;                                       // Empty once it is dropped.
   std::map<std::string, int64_t, std::less<>> positions;  // By label.
 };
 
@@ -70,7 +70,8 @@ class Schema {
   virtual std::vector<SchemaObject> list_objects() = 0;
 
   // Finds an object of one of `kinds` by its stored name, or a sequence also by its counter.
-  virtual std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> /*kinds*/, const std::string& /*name*/) {
+  virtual std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> /*kinds*/,
+                                                         const std::string& /*name*/) {
     return std::nullopt;
   }
   virtual const EnumType* find_enum(Type /*type*/) { return nullptr; }

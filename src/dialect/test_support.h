@@ -80,7 +80,7 @@ inline void fuzz_value(std::string_view input, Type type) {
     std::string text;
     append_text_value(text, value, type);
     QUORATE_CHECK(decode_text_value(text, type) == value);
-    if (type == Type::kInterval) continue;  // It is never a result.
+    if (type == Type::kInterval) continue;    // It is never a result.
     if (is_object_name_type(type)) continue;  // It has no binary output.
     std::string bytes;
     append_binary_value(bytes, value, type);

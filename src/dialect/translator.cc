@@ -21,7 +21,8 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
   Translation translation;
   Resolver resolver(text, context);
   for (ResolvedColumn& column : resolver.translate_data_statement()) {
-    const DeclaredType type{column.type.declared.type, column.type.modifier.length, column.type.modifier.scale};
+    const DeclaredType type{column.type.declared.type, column.type.modifier.length,
+                            column.type.modifier.scale};
     translation.columns.push_back({std::move(column.name), type.type, {encode_type_modifier(type)}});
     translation.result_types.push_back(column.type.declared);
   }
@@ -87,7 +88,8 @@ Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context)
 Translation translate_source(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
   if (parsed.kind == StatementKind::kCopyTo)
     return translate_copy_to(std::get<CopyDetails>(parsed.details), context);
-  if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) return translate_data_statement(text, context);
+  if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl)
+    return translate_data_statement(text, context);
   Translation translation;
   Resolver resolver(text, context);
   if (parsed.kind == StatementKind::kDdl) {

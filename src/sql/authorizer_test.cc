@@ -79,25 +79,16 @@ TEST_F(AccessTest, InternalTablesAreUnreachable) {
 }
 
 TEST_F(AccessTest, RefusesWhatDiffersBetweenNodes) {
-  for (const char* text : {"CREATE TABLE versions (a TEXT DEFAULT (sqlite_version()))",
-                           "SELECT sqlite_version()",
-                           "SELECT total_changes()",
-                           "SELECT load_extension('missing')",
-                           "SELECT fts3_tokenizer('simple')",
-                           "SELECT * FROM dbstat",
-                           "SELECT * FROM sqlite_stmt",
-                           "SELECT * FROM pragma_page_count",
-                           "SELECT * FROM pragma_database_list",
-                           "PRAGMA foreign_keys = OFF",
-                           "ATTACH ':memory:' AS other",
-                           "CREATE TEMP VIEW v AS SELECT 1",
-                           "CREATE TABLE temp.u (a INTEGER)",
-                           "CREATE TRIGGER temp.r AFTER INSERT ON main.t BEGIN SELECT 1; END",
-                           "CREATE VIRTUAL TABLE f USING fts5(a)",
-                           "EXPLAIN SELECT * FROM t",
-                           "SELECT datetime('now', 'localtime')",
-                           "SELECT datetime('2026-01-01', 'utc')",
-                           "CREATE TABLE u AS SELECT a, a, a, a, a, a, a FROM t"}) {
+  for (const char* text :
+       {"CREATE TABLE versions (a TEXT DEFAULT (sqlite_version()))", "SELECT sqlite_version()",
+        "SELECT total_changes()", "SELECT load_extension('missing')", "SELECT fts3_tokenizer('simple')",
+        "SELECT * FROM dbstat", "SELECT * FROM sqlite_stmt", "SELECT * FROM pragma_page_count",
+        "SELECT * FROM pragma_database_list", "PRAGMA foreign_keys = OFF", "ATTACH ':memory:' AS other",
+        "CREATE TEMP VIEW v AS SELECT 1", "CREATE TABLE temp.u (a INTEGER)",
+        "CREATE TRIGGER temp.r AFTER INSERT ON main.t BEGIN SELECT 1; END",
+        "CREATE VIRTUAL TABLE f USING fts5(a)", "EXPLAIN SELECT * FROM t",
+        "SELECT datetime('now', 'localtime')", "SELECT datetime('2026-01-01', 'utc')",
+        "CREATE TABLE u AS SELECT a, a, a, a, a, a, a FROM t"}) {
     EXPECT_NE(run_for_error(text).sqlstate, "") << text;
   }
   run_all(

@@ -6,17 +6,17 @@
 #include "base/sqlstate.h"
 #include "dialect/memory_size.h"
 #include "dialect/syntax/table_names.h"
+#include "sql/schema/catalog_view.h"
 #include "sql/schema/constraint_names.h"
 #include "sql/schema/page_number_check.h"
 #include "sql/sequence_functions.h"
+#include "sql/writes/constraint_timing.h"
 #include "sql/writes/write_plan.h"
 #include "sql/writes/zone_dependent_keys.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
 #include "sqlite/sqlite_value.h"
-#include "sql/schema/catalog_view.h"
-#include "sql/writes/constraint_timing.h"
 
 namespace quorate::sql {
 namespace {

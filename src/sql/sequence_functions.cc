@@ -7,9 +7,9 @@
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
 #include "sql/request_ids/request_record.h"
+#include "sql/schema/definition_support.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/nondeterministic_error.h"
-#include "sql/schema/definition_support.h"
 
 namespace quorate::sql {
 namespace {
@@ -155,10 +155,13 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
 }
 
 Value get_sequence_name(TransactionContext& context, std::span<Value> arguments) {
-  const CatalogEntry table = get_relation_entry(context, parse_relation_name(get_text(arguments[0])), {ObjectKind::kTable, ObjectKind::kView});
+  const CatalogEntry table = get_relation_entry(context, parse_relation_name(get_text(arguments[0])),
+                                                {ObjectKind::kTable, ObjectKind::kView});
   const int64_t column_number = get_column_entry(context, table, get_text(arguments[1])).number;
-  for (const CatalogEntry& sequence : context.schema.get_store().list_children(table.oid, ObjectKind::kSequence)) {
-    if (sequence.number == column_number) return split_stored_name(context.schema, sequence.name).format_text(/*qualifies_public=*/true);
+  for (const CatalogEntry& sequence :
+       context.schema.get_store().list_children(table.oid, ObjectKind::kSequence)) {
+    if (sequence.number == column_number)
+      return split_stored_name(context.schema, sequence.name).format_text(/*qualifies_public=*/true);
   }
   return Null();
 }

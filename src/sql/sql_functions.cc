@@ -7,11 +7,11 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "sql/locks/lock_functions.h"
+#include "sql/schema/catalog_view.h"
 #include "sql/sequence_functions.h"
 #include "sql/writes/copy_loader.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_error.h"
-#include "sql/schema/catalog_view.h"
 
 namespace quorate::sql {
 namespace {

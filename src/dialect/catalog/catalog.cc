@@ -50,7 +50,9 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
     if (entry.kind == kProcedure) procedures_.push_back({entry, *schema.find_procedure(entry.name)});
   }
   if (find_entry(kPublicSchemaOid) == nullptr) {
-    schemas_.insert(schemas_.begin(), {.oid = kPublicSchemaOid, .kind = kSchema, .name = "public", .comment = "standard public schema"});
+    schemas_.insert(
+        schemas_.begin(),
+        {.oid = kPublicSchemaOid, .kind = kSchema, .name = "public", .comment = "standard public schema"});
   }
   users_.insert(users_.begin(), {.oid = kAdminOid, .kind = kUser, .name = "admin"});
 
@@ -70,14 +72,17 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
     if (entry.kind == kTable) {
       add_table_parts(schema, relation, sql, parts);
     } else {
-      relation.query = entry.source.empty() ? std::string(get_view_query(remove_view_summary(sql))) : entry.source;
+      relation.query =
+          entry.source.empty() ? std::string(get_view_query(remove_view_summary(sql))) : entry.source;
     }
     for (const CatalogEntry* part : parts) {
       const std::string& part_sql = definitions[make_definition_key(part->kind == kTrigger, part->name)];
       if (part->kind == kSequence) add_sequence(schema, *part, &relation);
-      if (part->kind == kTrigger) relation.triggers.push_back({*part, part->source.empty() ? part_sql : part->source});
+      if (part->kind == kTrigger)
+        relation.triggers.push_back({*part, part->source.empty() ? part_sql : part->source});
       if (part->kind != kIndex) continue;
-      add_index(schema, relation, *part, parse_index_body(part->source.empty() ? get_index_body(part_sql) : part->source));
+      add_index(schema, relation, *part,
+                parse_index_body(part->source.empty() ? get_index_body(part_sql) : part->source));
       relations_.back().is_unique = part_sql.starts_with("CREATE UNIQUE");
     }
   }
@@ -104,9 +109,12 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     const std::string& source = column.entry.source;
     if (!stored.generated_sql.empty()) {
       column.generated = stored.is_stored ? 's' : 'v';
-      column.default_text = enclose_expression(normalize_expression(source.empty() ? stored.generated_sql : source));
-    } else if (const auto sequence = find_column_sequence(table.entry.name, stored.name, stored.default_sql)) {
-      column.default_text = format_sequence_default(split_stored_name(schema, sequence_names_[sequence->counter]));
+      column.default_text =
+          enclose_expression(normalize_expression(source.empty() ? stored.generated_sql : source));
+    } else if (const auto sequence =
+                   find_column_sequence(table.entry.name, stored.name, stored.default_sql)) {
+      column.default_text =
+          format_sequence_default(split_stored_name(schema, sequence_names_[sequence->counter]));
       column.identity = sequence->is_always ? 'a' : '\0';
     } else {
       column.default_text = format_default(schema, source.empty() ? stored.default_sql : source, column.type);
@@ -115,7 +123,8 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
   for (const CatalogEntry* entry : children) {
     if (entry->kind != kKey && entry->kind != kConstraint) continue;
     const auto stored = std::ranges::find_if(definition.constraints, [&](const StoredConstraint& constraint) {
-      return entry->name == (constraint.is_key() ? table.name.get_sibling_name(constraint.name) : constraint.name) &&
+      return entry->name ==
+                 (constraint.is_key() ? table.name.get_sibling_name(constraint.name) : constraint.name) &&
              constraint.is_key() == (entry->kind == kKey);
     });
     if (stored == definition.constraints.end()) continue;
@@ -127,13 +136,15 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     constraint.index_oid = entry->oid + 1;
     IndexDefinition index;
     for (const std::string& column : constraint.definition.columns) index.keys.push_back({.column = column});
-    add_index(schema, table, {.oid = constraint.index_oid, .kind = kIndex, .name = entry->name}, std::move(index));
+    add_index(schema, table, {.oid = constraint.index_oid, .kind = kIndex, .name = entry->name},
+              std::move(index));
     relations_.back().is_unique = true;
     relations_.back().is_primary = constraint.definition.kind == ConstraintKind::kPrimaryKey;
   }
 }
 
-void Catalog::add_index(Schema& schema, CatalogRelation& table, const CatalogEntry& entry, IndexDefinition definition) {
+void Catalog::add_index(Schema& schema, CatalogRelation& table, const CatalogEntry& entry,
+                        IndexDefinition definition) {
   CatalogRelation& index = add_relation(schema, entry);
   index.table = &table;
   table.indexes.push_back(&index);
@@ -208,13 +219,18 @@ std::vector<CatalogColumn> describe_columns(Schema& schema, const std::string& n
   std::vector<CatalogColumn> columns;
   ResolvedColumns results;
   for (const TableColumn& column : list_relation_columns(schema, name)) {
-    if (columns.empty()) results = parse_view_summary(schema.find_table(name)->view_sql).value_or(ViewSummary()).columns;
+    if (columns.empty())
+      results = parse_view_summary(schema.find_table(name)->view_sql).value_or(ViewSummary()).columns;
     DeclaredType type = column.type;
     if (columns.size() < results.size()) {
       const ValueType& result = results[columns.size()].type;
-      type = {result.declared.type, std::max(result.modifier.length, -1), std::max(result.modifier.scale, -1)};
+      type = {result.declared.type, std::max(result.modifier.length, -1),
+              std::max(result.modifier.scale, -1)};
     }
-    columns.push_back({.type = type, .is_not_null = column.is_not_null, .has_c_collation = column.has_c_collation, .name = column.name});
+    columns.push_back({.type = type,
+                       .is_not_null = column.is_not_null,
+                       .has_c_collation = column.has_c_collation,
+                       .name = column.name});
   }
   return columns;
 }

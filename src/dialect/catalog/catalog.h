@@ -99,7 +99,8 @@ class Catalog {
   CatalogRelation& add_relation(Schema& schema, const CatalogEntry& entry);
   void add_table_parts(Schema& schema, CatalogRelation& table, const std::string& sql,
                        std::span<const CatalogEntry* const> children);
-  void add_index(Schema& schema, CatalogRelation& table, const CatalogEntry& entry, IndexDefinition definition);
+  void add_index(Schema& schema, CatalogRelation& table, const CatalogEntry& entry,
+                 IndexDefinition definition);
   void add_sequence(Schema& schema, const CatalogEntry& entry, CatalogRelation* table);
   void bind_foreign_key(CatalogConstraint& key);
   int64_t get_schema_oid(const QualifiedName& name) const;

@@ -55,8 +55,9 @@ struct CatalogEntry {
   std::string name;
   // A column's attnum; a table's highest one; that of a sequence's owner; a label's position.
   int64_t number = 0;
-  // A column's default or generation expression; a check's condition; an index's text from its key on; a view's
-  // query; a trigger's statement; a sequence's counter. Empty if a release up to e1da65a stored the object.
+  // A column's default or generation expression; a check's condition; an index's text from its key on; a
+  // view's query; a trigger's statement; a sequence's counter. Empty if a release up to e1da65a stored the
+  // object.
   std::string source;
   std::optional<std::string> comment;
   std::map<std::string, std::string> properties;

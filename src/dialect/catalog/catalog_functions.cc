@@ -84,7 +84,9 @@ Value get_trigger_definition(Context context, Arguments arguments) {
   const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(arguments[0]));
   if (entry == nullptr || entry->kind != ObjectKind::kTrigger) return {};
   const std::vector<CatalogTrigger>& triggers = context.catalog.find_relation(entry->parent_oid)->triggers;
-  return std::ranges::find(triggers, entry->oid, [](const CatalogTrigger& trigger) { return trigger.entry.oid; })->text;
+  return std::ranges::find(triggers, entry->oid,
+                           [](const CatalogTrigger& trigger) { return trigger.entry.oid; })
+      ->text;
 }
 
 Value get_procedure_arguments(Context context, Arguments arguments) {
@@ -109,8 +111,11 @@ Value get_column_comment(Context context, Arguments arguments) {
   const CatalogRelation* relation = context.catalog.find_relation(get_integer_argument(arguments[0]));
   const int64_t number = get_integer_argument(arguments[1]);
   if (relation == nullptr) return {};
-  const auto column = std::ranges::find(relation->columns, number, [](const CatalogColumn& other) { return other.entry.number; });
-  return get_comment(number == 0 ? &relation->entry : column != relation->columns.end() ? &column->entry : nullptr);
+  const auto column = std::ranges::find(relation->columns, number,
+                                        [](const CatalogColumn& other) { return other.entry.number; });
+  return get_comment(number == 0                         ? &relation->entry
+                     : column != relation->columns.end() ? &column->entry
+                                                         : nullptr);
 }
 
 Value check_visibility(Context context, Arguments arguments) {
@@ -119,7 +124,9 @@ Value check_visibility(Context context, Arguments arguments) {
   const CatalogRelation* relation = context.catalog.find_relation(oid);
   const CatalogEnum* type = context.catalog.find_enum(oid);
   if (relation == nullptr && context.catalog.find_entry(oid) == nullptr) return {};
-  const int64_t schema_oid = relation != nullptr ? relation->schema_oid : type != nullptr ? type->schema_oid : kPublicSchemaOid;
+  const int64_t schema_oid = relation != nullptr ? relation->schema_oid
+                             : type != nullptr   ? type->schema_oid
+                                                 : kPublicSchemaOid;
   return int64_t{schema_oid == kPublicSchemaOid && !context.qualifies_public()};
 }
 
@@ -141,7 +148,8 @@ Value convert_name_to_oid(Context context, Arguments arguments) {
 }
 
 Value convert_oid_to_name(Context context, Arguments arguments) {
-  return format_object_name(context, static_cast<Type>(get_integer_argument(arguments[1])), get_integer_argument(arguments[0]));
+  return format_object_name(context, static_cast<Type>(get_integer_argument(arguments[1])),
+                            get_integer_argument(arguments[0]));
 }
 
 Value list_current_schemas(Context context, Arguments arguments) {
@@ -156,8 +164,9 @@ Value check_privilege(Context context, Arguments arguments) {
   for (const auto item : absl::StrSplit(to_lower(get_text_argument(arguments.back())), ',')) {
     const Token privilege{.text = strip_whitespace({item.data(), item.size()})};
     const Role required_role = privilege.is_any({"select", "usage", "connect"}) ? Role::kReadOnly
-                               : privilege.is_any({"insert", "update", "delete", "truncate", "execute"}) ? Role::kReadWrite
-                                                                                                        : Role::kAdmin;
+                               : privilege.is_any({"insert", "update", "delete", "truncate", "execute"})
+                                   ? Role::kReadWrite
+                                   : Role::kAdmin;
     if (context.role >= required_role) return int64_t{1};
   }
   return int64_t{0};
@@ -167,7 +176,8 @@ Value get_setting(Context context, Arguments arguments) {
   const std::string& name = get_text_argument(arguments[0]);
   if (const std::string* value = context.find_setting(name)) return *value;
   if (get_flag(arguments, 1)) return {};
-  throw SqlException(sqlstate::kUndefinedObject, "unrecognized configuration parameter " + quote_for_message(name));
+  throw SqlException(sqlstate::kUndefinedObject,
+                     "unrecognized configuration parameter " + quote_for_message(name));
 }
 
 // For objects of a kind that Quorate lacks, such as partitions.
@@ -205,15 +215,31 @@ const std::vector<CatalogFunction>& get_functions() {
       {"quorate_oid_to_name", {{kOid, kOid}}, kText, convert_oid_to_name},
       {"current_schemas", {{kBoolean}}, kTextArray, list_current_schemas},
       {"current_setting", {{kText}, {kText, kBoolean}}, kText, get_setting},
-      {"current_database", {{}}, kText, [](Context context, Arguments) -> Value { return context.get_database_name(); }},
-      {"pg_backend_pid", {{}}, kInt4, [](Context context, Arguments) -> Value { return int64_t{std::stoi(*context.find_setting(kProcessIdSetting))}; }},
-      {"quote_ident", {{kText}}, kText, [](Context, Arguments arguments) -> Value { return format_identifier(get_text_argument(arguments[0])); }},
+      {"current_database",
+       {{}},
+       kText,
+       [](Context context, Arguments) -> Value { return context.get_database_name(); }},
+      {"pg_backend_pid",
+       {{}},
+       kInt4,
+       [](Context context, Arguments) -> Value {
+         return int64_t{std::stoi(*context.find_setting(kProcessIdSetting))};
+       }},
+      {"quote_ident",
+       {{kText}},
+       kText,
+       [](Context, Arguments arguments) -> Value {
+         return format_identifier(get_text_argument(arguments[0]));
+       }},
       {"has_database_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_schema_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_sequence_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_any_column_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
-      {"has_column_privilege", {{kOid, kInt2, kText}, {kOid, kText, kText}, {kText, kText, kText}}, kBoolean, check_privilege},
+      {"has_column_privilege",
+       {{kOid, kInt2, kText}, {kOid, kText, kText}, {kText, kText, kText}},
+       kBoolean,
+       check_privilege},
       {"pg_encoding_to_char", {{kInt4}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
       {"pg_is_in_recovery", {{}}, kBoolean, return_false},
       {"pg_is_other_temp_schema", {{kOid}}, kBoolean, return_false},
@@ -248,8 +274,10 @@ std::vector<Signature> list_catalog_signatures() {
 }
 
 Value call_catalog_function(const CatalogContext& context, std::span<Value> arguments) {
-  const CatalogFunction* function = arguments.empty() ? nullptr : find_by_name(get_functions(), get_text_argument(arguments[0]));
-  if (function == nullptr || std::ranges::count(function->overloads, arguments.size() - 1, &std::vector<Type>::size) == 0)
+  const CatalogFunction* function =
+      arguments.empty() ? nullptr : find_by_name(get_functions(), get_text_argument(arguments[0]));
+  if (function == nullptr ||
+      std::ranges::count(function->overloads, arguments.size() - 1, &std::vector<Type>::size) == 0)
     throw SqlException(sqlstate::kUndefinedFunction, "no catalog function takes these arguments");
   arguments = arguments.subspan(1);
   const Arguments required = function->name == "format_type" ? arguments.first(1) : arguments;

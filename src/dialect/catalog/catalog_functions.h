@@ -5,8 +5,8 @@
 
 namespace quorate::sql {
 
-// Translations call each of them through this SQL function, whose first argument is the function's name. Views
-// store such calls.
+// Translations call each of them through this SQL function, whose first argument is the function's name.
+// Views store such calls.
 inline constexpr const char* kCatalogCallFunction = "quorate_catalog_call";
 
 // Takes the arguments of kCatalogCallFunction.

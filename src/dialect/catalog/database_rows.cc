@@ -29,12 +29,21 @@ char get_type_category(Type type) {
 
 void add_type(const CatalogContext& context, Type type, SystemRows& rows) {
   const Type element = get_element_type(type);
-  rows.add_row({{"oid", get_type_oid(type)}, {"typname", get_internal_type_name(context.catalog, type)},
-                {"typnamespace", kCatalogSchemaOid}, {"typowner", kAdminOid}, {"typlen", get_type_size(type)}, {"typtype", 'b'},
-                {"typcategory", get_type_category(type)}, {"typisdefined", true}, {"typdelim", ','},
-                {"typelem", static_cast<uint32_t>(element)}, {"typarray", static_cast<uint32_t>(get_array_type(type))},
-                {"typinput", get_array_type(element) == type ? kArrayInputOid : get_input_function_oid(type)}, {"typalign", 'i'},
-                {"typstorage", get_type_size(type) < 0 ? 'x' : 'p'}, {"typtypmod", -1},
+  rows.add_row({{"oid", get_type_oid(type)},
+                {"typname", get_internal_type_name(context.catalog, type)},
+                {"typnamespace", kCatalogSchemaOid},
+                {"typowner", kAdminOid},
+                {"typlen", get_type_size(type)},
+                {"typtype", 'b'},
+                {"typcategory", get_type_category(type)},
+                {"typisdefined", true},
+                {"typdelim", ','},
+                {"typelem", static_cast<uint32_t>(element)},
+                {"typarray", static_cast<uint32_t>(get_array_type(type))},
+                {"typinput", get_array_type(element) == type ? kArrayInputOid : get_input_function_oid(type)},
+                {"typalign", 'i'},
+                {"typstorage", get_type_size(type) < 0 ? 'x' : 'p'},
+                {"typtypmod", -1},
                 {"typcollation", get_collation_oid({.type = {type}})}});
 }
 
@@ -55,16 +64,24 @@ void add_types(const CatalogContext& context, SystemRows& rows) {
 void add_enum_labels(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogEnum& type : context.catalog.get_enums()) {
     for (const CatalogEntry& label : type.labels) {
-      rows.add_row({{"oid", label.oid}, {"enumtypid", type.entry.oid},
-                    {"enumsortorder", Value(static_cast<double>(label.number))}, {"enumlabel", label.name}});
+      rows.add_row({{"oid", label.oid},
+                    {"enumtypid", type.entry.oid},
+                    {"enumsortorder", Value(static_cast<double>(label.number))},
+                    {"enumlabel", label.name}});
     }
   }
 }
 
 void add_collations(const CatalogContext& /*context*/, SystemRows& rows) {
-  for (const auto& [oid, name] : {std::pair(kDefaultCollationOid, "default"), std::pair(kCCollationOid, "C")}) {
-    rows.add_row({{"oid", oid}, {"collname", name}, {"collnamespace", kCatalogSchemaOid}, {"collowner", kAdminOid},
-                  {"collprovider", oid == kCCollationOid ? 'c' : 'd'}, {"collisdeterministic", true}, {"collencoding", -1}});
+  for (const auto& [oid, name] :
+       {std::pair(kDefaultCollationOid, "default"), std::pair(kCCollationOid, "C")}) {
+    rows.add_row({{"oid", oid},
+                  {"collname", name},
+                  {"collnamespace", kCatalogSchemaOid},
+                  {"collowner", kAdminOid},
+                  {"collprovider", oid == kCCollationOid ? 'c' : 'd'},
+                  {"collisdeterministic", true},
+                  {"collencoding", -1}});
   }
 }
 
@@ -77,9 +94,18 @@ void add_procedures(const CatalogContext& context, SystemRows& rows) {
       types.push_back(get_type_oid(parameter.type.type));
       names.emplace_back(parameter.name);
     }
-    rows.add_row({{"oid", entry.oid}, {"proname", entry.name}, {"pronamespace", kPublicSchemaOid}, {"proowner", kAdminOid},
-                  {"prolang", kSqlLanguageOid}, {"procost", Value(100.0)}, {"prorows", Value(0.0)}, {"prokind", 'p'},
-                  {"provolatile", 'v'}, {"proparallel", 'u'}, {"pronargs", types.size()}, {"prorettype", kVoidOid},
+    rows.add_row({{"oid", entry.oid},
+                  {"proname", entry.name},
+                  {"pronamespace", kPublicSchemaOid},
+                  {"proowner", kAdminOid},
+                  {"prolang", kSqlLanguageOid},
+                  {"procost", Value(100.0)},
+                  {"prorows", Value(0.0)},
+                  {"prokind", 'p'},
+                  {"provolatile", 'v'},
+                  {"proparallel", 'u'},
+                  {"pronargs", types.size()},
+                  {"prorettype", kVoidOid},
                   {"proargtypes", format_integer_array(types)},
                   {"proargnames", names.empty() ? Value() : format_array(names, Type::kText)},
                   {"prosrc", fmt::format("{};", fmt::join(details.statements, ";\n"))}});
@@ -87,25 +113,41 @@ void add_procedures(const CatalogContext& context, SystemRows& rows) {
 }
 
 void add_languages(const CatalogContext& /*context*/, SystemRows& rows) {
-  rows.add_row({{"oid", kSqlLanguageOid}, {"lanname", "sql"}, {"lanowner", kAdminOid}, {"lanpltrusted", true}});
+  rows.add_row(
+      {{"oid", kSqlLanguageOid}, {"lanname", "sql"}, {"lanowner", kAdminOid}, {"lanpltrusted", true}});
 }
 
 void add_roles(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogEntry& user : context.catalog.get_users()) {
-    rows.add_row({{"oid", user.oid}, {"rolname", user.name}, {"rolsuper", user.oid == kAdminOid}, {"rolinherit", true},
-                  {"rolcanlogin", true}, {"rolconnlimit", -1}, {"rolpassword", "********"}});
+    rows.add_row({{"oid", user.oid},
+                  {"rolname", user.name},
+                  {"rolsuper", user.oid == kAdminOid},
+                  {"rolinherit", true},
+                  {"rolcanlogin", true},
+                  {"rolconnlimit", -1},
+                  {"rolpassword", "********"}});
   }
 }
 
 void add_users(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogEntry& user : context.catalog.get_users())
-    rows.add_row({{"usesysid", user.oid}, {"usename", user.name}, {"usesuper", user.oid == kAdminOid}, {"passwd", "********"}});
+    rows.add_row({{"usesysid", user.oid},
+                  {"usename", user.name},
+                  {"usesuper", user.oid == kAdminOid},
+                  {"passwd", "********"}});
 }
 
 void add_databases(const CatalogContext& context, SystemRows& rows) {
-  rows.add_row({{"oid", kDatabaseOid}, {"datname", context.get_database_name()}, {"datdba", kAdminOid},
-                {"encoding", kUtf8Encoding}, {"datlocprovider", 'c'}, {"datallowconn", true}, {"datconnlimit", -1},
-                {"dattablespace", kDefaultTablespaceOid}, {"datcollate", "C.UTF-8"}, {"datctype", "C.UTF-8"}});
+  rows.add_row({{"oid", kDatabaseOid},
+                {"datname", context.get_database_name()},
+                {"datdba", kAdminOid},
+                {"encoding", kUtf8Encoding},
+                {"datlocprovider", 'c'},
+                {"datallowconn", true},
+                {"datconnlimit", -1},
+                {"dattablespace", kDefaultTablespaceOid},
+                {"datcollate", "C.UTF-8"},
+                {"datctype", "C.UTF-8"}});
 }
 
 void add_tablespaces(const CatalogContext& /*context*/, SystemRows& rows) {
@@ -122,10 +164,12 @@ void add_settings(const CatalogContext& context, SystemRows& rows) {
 }  // namespace
 
 RowSources list_database_row_sources() {
-  return {{"pg_namespace", add_schemas}, {"pg_type", add_types},           {"pg_enum", add_enum_labels},
-          {"pg_collation", add_collations}, {"pg_proc", add_procedures},   {"pg_language", add_languages},
-          {"pg_roles", add_roles},       {"pg_user", add_users},           {"pg_database", add_databases},
-          {"pg_tablespace", add_tablespaces}, {"pg_settings", add_settings}};
+  return {{"pg_namespace", add_schemas},  {"pg_type", add_types},
+          {"pg_enum", add_enum_labels},   {"pg_collation", add_collations},
+          {"pg_proc", add_procedures},    {"pg_language", add_languages},
+          {"pg_roles", add_roles},        {"pg_user", add_users},
+          {"pg_database", add_databases}, {"pg_tablespace", add_tablespaces},
+          {"pg_settings", add_settings}};
 }
 
 }  // namespace quorate::sql

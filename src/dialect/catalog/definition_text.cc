@@ -2,13 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include "dialect/catalog/enums.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
-#include "dialect/catalog/enums.h"
 
 namespace quorate::sql {
 namespace {
@@ -58,10 +58,12 @@ std::string format_index_key(const IndexKey& key) {
 
 std::string format_foreign_key(const CatalogConstraint& constraint, bool qualifies_public) {
   const StoredConstraint& key = constraint.definition;
-  const QualifiedName parent = constraint.referenced_table != nullptr ? constraint.referenced_table->name
-                                                                      : QualifiedName{.name = key.referenced_table};
-  std::string text = fmt::format("FOREIGN KEY ({}) REFERENCES {}({})", format_identifiers(key.columns),
-                                 parent.format_text(qualifies_public), format_identifiers(key.referenced_columns));
+  const QualifiedName parent = constraint.referenced_table != nullptr
+                                   ? constraint.referenced_table->name
+                                   : QualifiedName{.name = key.referenced_table};
+  std::string text =
+      fmt::format("FOREIGN KEY ({}) REFERENCES {}({})", format_identifiers(key.columns),
+                  parent.format_text(qualifies_public), format_identifiers(key.referenced_columns));
   if (key.is_match_full) text += " MATCH FULL";
   if (key.update_action != "NO ACTION") text += " ON UPDATE " + key.update_action;
   if (key.delete_action != "NO ACTION") text += " ON DELETE " + key.delete_action;
@@ -74,7 +76,8 @@ std::string enclose_expression(const std::string& expression) {
   TokenCursor cursor(expression);
   const bool is_case = cursor.peek_token().is("CASE");
   if (!cursor.is_at_end()) skip_term(cursor);
-  if (cursor.peek_token().is("(") && cursor.get_token(0).is_identifier() && !is_case && !cursor.get_token(0).is("NOT"))
+  if (cursor.peek_token().is("(") && cursor.get_token(0).is_identifier() && !is_case &&
+      !cursor.get_token(0).is("NOT"))
     skip_term(cursor);
   return cursor.is_at_end() ? expression : "(" + expression + ")";
 }
@@ -84,20 +87,25 @@ std::string format_default(Schema& schema, std::string_view source, const Declar
   TokenCursor cursor(text);
   const Token first = cursor.peek_token();
   const uint32_t token_count = cursor.get_token_count();
-  if (token_count == 0 || (first.is("NULL") && (token_count == 1 || cursor.peek_token(1).is("::")))) return "";
-  if (first.kind == TokenKind::kString && token_count == 1) return format_typed_literal(schema, first, type.type);
+  if (token_count == 0 || (first.is("NULL") && (token_count == 1 || cursor.peek_token(1).is("::"))))
+    return "";
+  if (first.kind == TokenKind::kString && token_count == 1)
+    return format_typed_literal(schema, first, type.type);
   if (first.kind == TokenKind::kString && cursor.peek_token(1).is("::")) {
     cursor.set_index(2);
     skip_terms_until(cursor, {"+", "-", "*", "/", "||", "::", "AT"});
     if (cursor.is_at_end()) return text;
   }
-  if (cursor.get_token(token_count - 1).kind == TokenKind::kNumber && token_count == (first.is("-") ? 2 : 1)) {
+  if (cursor.get_token(token_count - 1).kind == TokenKind::kNumber &&
+      token_count == (first.is("-") ? 2 : 1)) {
     if (type.type == Type::kBoolean) return text == "0" ? "false" : "true";  // As it is stored.
-    return format_number_literal(schema, fmt::format("{}{}", token_count == 2 ? "-" : "", cursor.get_token(token_count - 1).text));
+    return format_number_literal(
+        schema, fmt::format("{}{}", token_count == 2 ? "-" : "", cursor.get_token(token_count - 1).text));
   }
   if (token_count == 1 && first.kind == TokenKind::kWord)
     return first.is_any({"TRUE", "FALSE"}) ? to_lower(text) : to_upper(text);
-  if (token_count == 3 && first.kind == TokenKind::kWord && cursor.get_token(1).is("(")) return to_lower(text);
+  if (token_count == 3 && first.kind == TokenKind::kWord && cursor.get_token(1).is("("))
+    return to_lower(text);
   if (token_count == 4 && first.is("nextval") && cursor.get_token(2).kind == TokenKind::kString)
     return fmt::format("nextval({}::regclass)", cursor.get_token(2).text);
   return enclose_expression(text);
@@ -115,7 +123,8 @@ std::string qualify_default(const Catalog& catalog, const std::string& text) {
     if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is("nextval")) {
       if (const CatalogRelation* sequence = catalog.find_relation(parse_relation_name(unquote_token(token))))
         edits.push_back({{index, index + 1}, quote_literal(sequence->name.format_text(true))});
-    } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") && !cursor.get_token(index + 1).is(".")) {
+    } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") &&
+               !cursor.get_token(index + 1).is(".")) {
       for (const CatalogEnum& type : catalog.get_enums()) {
         if (equals_ignoring_case(type.entry.name, unquote_token(token)))
           edits.push_back({{index, index + 1}, type.name.format_text(true)});
@@ -134,8 +143,8 @@ std::string format_constraint(const CatalogConstraint& constraint, bool is_prett
     return fmt::format("{} ({})", definition.kind == ConstraintKind::kUnique ? "UNIQUE" : "PRIMARY KEY",
                        format_identifiers(definition.columns));
   }
-  const std::string condition =
-      normalize_expression(constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source);
+  const std::string condition = normalize_expression(
+      constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source);
   return fmt::format("CHECK ({}){}", is_pretty ? condition : enclose_expression(condition), validity);
 }
 
@@ -144,8 +153,8 @@ std::string format_index(const CatalogRelation& index, bool qualifies_public) {
   std::vector<std::string> keys;
   std::ranges::transform(definition.keys, std::back_inserter(keys), format_index_key);
   std::string text = fmt::format("CREATE {}INDEX {} ON {} USING btree ({})", index.is_unique ? "UNIQUE " : "",
-                                 format_identifier(index.name.name), index.table->name.format_text(qualifies_public),
-                                 fmt::join(keys, ", "));
+                                 format_identifier(index.name.name),
+                                 index.table->name.format_text(qualifies_public), fmt::join(keys, ", "));
   if (!definition.included_columns.empty())
     text += fmt::format(" INCLUDE ({})", format_identifiers(definition.included_columns));
   if (!definition.predicate.empty()) text += " WHERE " + enclose_expression(definition.predicate);
@@ -155,7 +164,8 @@ std::string format_index(const CatalogRelation& index, bool qualifies_public) {
 std::string format_index_column(const CatalogRelation& index, size_t position) {
   if (position >= index.columns.size()) return "";
   const std::vector<IndexKey>& keys = index.index.keys;
-  if (position < keys.size() && keys[position].column.empty()) return enclose_expression(keys[position].expression);
+  if (position < keys.size() && keys[position].column.empty())
+    return enclose_expression(keys[position].expression);
   return format_identifier(index.columns[position].name);
 }
 

@@ -1,5 +1,5 @@
-// Definitions in the form in which PostgreSQL's catalog prints them, which tools parse. An expression keeps the
-// client's spelling. With `qualifies_public`, names in `public` have their schema, as pg_dump needs.
+// Definitions in the form in which PostgreSQL's catalog prints them, which tools parse. An expression keeps
+// the client's spelling. With `qualifies_public`, names in `public` have their schema, as pg_dump needs.
 #pragma once
 
 #include "dialect/catalog/catalog.h"

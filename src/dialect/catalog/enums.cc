@@ -11,10 +11,12 @@ namespace quorate::sql {
 void check_label(Schema& schema, Type type, const std::string& text) {
   const EnumType* definition = schema.find_enum(type);
   if (definition == nullptr)
-    throw SqlException(sqlstate::kUndefinedObject, fmt::format("there is no type with OID {}", get_type_oid(type)));
+    throw SqlException(sqlstate::kUndefinedObject,
+                       fmt::format("there is no type with OID {}", get_type_oid(type)));
   if (definition->positions.contains(text)) return;
-  throw SqlException(sqlstate::kInvalidTextRepresentation,
-                     fmt::format("invalid input value for enum {}: {}", definition->name, quote_for_message(text)));
+  throw SqlException(
+      sqlstate::kInvalidTextRepresentation,
+      fmt::format("invalid input value for enum {}: {}", definition->name, quote_for_message(text)));
 }
 
 std::string format_written_type(Schema& schema, const DeclaredType& type) {

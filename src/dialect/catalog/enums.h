@@ -1,5 +1,5 @@
-// An enum is a Type whose value is its OID. A value is stored as its label, so equality and indexes need nothing
-// more. An order needs the collation that has the name from format_enum_name.
+// An enum is a Type whose value is its OID. A value is stored as its label, so equality and indexes need
+// nothing more. An order needs the collation that has the name from format_enum_name.
 #pragma once
 
 #include "dialect/schema.h"

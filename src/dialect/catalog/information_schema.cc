@@ -16,11 +16,15 @@ const char* format_flag(bool flag) {
 }
 
 void set_table_name(const CatalogContext& context, const CatalogRelation& table, SystemRows& rows) {
-  rows.set_fields({{"table_catalog", context.get_database_name()}, {"table_schema", table.name.schema}, {"table_name", table.name.name}});
+  rows.set_fields({{"table_catalog", context.get_database_name()},
+                   {"table_schema", table.name.schema},
+                   {"table_name", table.name.name}});
 }
 
-void add_constraint_row(const CatalogContext& context, const CatalogConstraint& constraint, SystemRows& rows) {
-  rows.add_row({{"constraint_catalog", context.get_database_name()}, {"constraint_schema", constraint.table->name.schema},
+void add_constraint_row(const CatalogContext& context, const CatalogConstraint& constraint,
+                        SystemRows& rows) {
+  rows.add_row({{"constraint_catalog", context.get_database_name()},
+                {"constraint_schema", constraint.table->name.schema},
                 {"constraint_name", constraint.definition.name}});
 }
 
@@ -28,14 +32,17 @@ void add_schemata(const CatalogContext& context, SystemRows& rows) {
   std::vector<std::string> names = {"pg_catalog", "information_schema"};
   std::ranges::transform(context.catalog.get_schemas(), std::back_inserter(names), &CatalogEntry::name);
   for (const std::string& name : names)
-    rows.add_row({{"catalog_name", context.get_database_name()}, {"schema_name", name}, {"schema_owner", "admin"}});
+    rows.add_row(
+        {{"catalog_name", context.get_database_name()}, {"schema_name", name}, {"schema_owner", "admin"}});
 }
 
 void add_tables(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& table : context.catalog.get_relations()) {
     if (table.entry.kind != kTable && table.entry.kind != kView) continue;
     const bool is_table = table.entry.kind == kTable;
-    rows.add_row({{"table_type", is_table ? "BASE TABLE" : "VIEW"}, {"is_insertable_into", format_flag(is_table)}, {"is_typed", "NO"}});
+    rows.add_row({{"table_type", is_table ? "BASE TABLE" : "VIEW"},
+                  {"is_insertable_into", format_flag(is_table)},
+                  {"is_typed", "NO"}});
     set_table_name(context, table, rows);
   }
 }
@@ -44,7 +51,9 @@ void add_views(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& view : context.catalog.get_relations()) {
     if (view.entry.kind != kView) continue;
     rows.add_row({{"view_definition", format_view_query(context.catalog, view, context.qualifies_public())},
-                  {"check_option", "NONE"}, {"is_updatable", "NO"}, {"is_insertable_into", "NO"}});
+                  {"check_option", "NONE"},
+                  {"is_updatable", "NO"},
+                  {"is_insertable_into", "NO"}});
     set_table_name(context, view, rows);
   }
 }
@@ -52,11 +61,15 @@ void add_views(const CatalogContext& context, SystemRows& rows) {
 void set_number_precision(const DeclaredType& type, SystemRows& rows) {
   if (type.type == Type::kNumeric) {
     rows.set_fields({{"numeric_precision_radix", 10}});
-    if (type.length >= 0) rows.set_fields({{"numeric_precision", type.length}, {"numeric_scale", type.scale}});
+    if (type.length >= 0)
+      rows.set_fields({{"numeric_precision", type.length}, {"numeric_scale", type.scale}});
   } else if (is_float_type(type.type)) {
-    rows.set_fields({{"numeric_precision_radix", 2}, {"numeric_precision", type.type == Type::kFloat4 ? 24 : 53}});
+    rows.set_fields(
+        {{"numeric_precision_radix", 2}, {"numeric_precision", type.type == Type::kFloat4 ? 24 : 53}});
   } else if (is_integer_type(type.type) && type.type != Type::kOid) {
-    rows.set_fields({{"numeric_precision_radix", 2}, {"numeric_precision", 8 * get_type_size(type.type)}, {"numeric_scale", 0}});
+    rows.set_fields({{"numeric_precision_radix", 2},
+                     {"numeric_precision", 8 * get_type_size(type.type)},
+                     {"numeric_scale", 0}});
   }
 }
 
@@ -64,13 +77,17 @@ void set_column_type(const CatalogContext& context, DeclaredType type, SystemRow
   constexpr int64_t kMaxCharacterBytes = 4;
   if (type.type == Type::kUnknown) type = {Type::kText};
   const CatalogEnum* user_type = context.catalog.find_enum(get_type_oid(type.type));
-  rows.set_fields({{"data_type", user_type != nullptr ? "USER-DEFINED" : get_element_type(type.type) != Type::kUnknown ? "ARRAY" : format_type_name({type.type})},
-                   {"udt_catalog", context.get_database_name()},
-                   {"udt_schema", user_type != nullptr ? user_type->name.schema : "pg_catalog"},
-                   {"udt_name", get_internal_type_name(context.catalog, type.type)}});
+  rows.set_fields(
+      {{"data_type", user_type != nullptr                            ? "USER-DEFINED"
+                     : get_element_type(type.type) != Type::kUnknown ? "ARRAY"
+                                                                     : format_type_name({type.type})},
+       {"udt_catalog", context.get_database_name()},
+       {"udt_schema", user_type != nullptr ? user_type->name.schema : "pg_catalog"},
+       {"udt_name", get_internal_type_name(context.catalog, type.type)}});
   set_number_precision(type, rows);
   if (is_text_type(type.type)) {
-    rows.set_fields({{"character_octet_length", type.length < 0 ? int64_t{1} << 30 : kMaxCharacterBytes * type.length}});
+    rows.set_fields(
+        {{"character_octet_length", type.length < 0 ? int64_t{1} << 30 : kMaxCharacterBytes * type.length}});
     if (type.length >= 0) rows.set_fields({{"character_maximum_length", type.length}});
   } else if (is_datetime_type(type.type) || type.type == Type::kTime || type.type == Type::kInterval) {
     rows.set_fields({{"datetime_precision", type.type == Type::kDate ? 0 : type.scale < 0 ? 6 : type.scale}});
@@ -82,13 +99,21 @@ void add_columns(const CatalogContext& context, SystemRows& rows) {
     if (table.entry.kind == kIndex) continue;
     for (const CatalogColumn& column : table.columns) {
       const bool is_generated = column.generated != '\0';
-      rows.add_row({{"column_name", column.name}, {"ordinal_position", column.entry.number},
-                    {is_generated ? "generation_expression" : "column_default", make_optional_text(column.default_text)},
-                    {"is_nullable", format_flag(!column.is_not_null)}, {"dtd_identifier", std::to_string(column.entry.number)},
-                    {"is_self_referencing", "NO"}, {"is_identity", format_flag(column.identity != '\0')}, {"identity_cycle", "NO"},
-                    {"is_generated", is_generated ? "ALWAYS" : "NEVER"}, {"is_updatable", format_flag(table.entry.kind == kTable)}});
-      if (column.identity != '\0') rows.set_fields({{"identity_generation", column.identity == 'a' ? "ALWAYS" : "BY DEFAULT"}});
-      if (column.has_c_collation) rows.set_fields({{"collation_schema", "pg_catalog"}, {"collation_name", "C"}});
+      rows.add_row({{"column_name", column.name},
+                    {"ordinal_position", column.entry.number},
+                    {is_generated ? "generation_expression" : "column_default",
+                     make_optional_text(column.default_text)},
+                    {"is_nullable", format_flag(!column.is_not_null)},
+                    {"dtd_identifier", std::to_string(column.entry.number)},
+                    {"is_self_referencing", "NO"},
+                    {"is_identity", format_flag(column.identity != '\0')},
+                    {"identity_cycle", "NO"},
+                    {"is_generated", is_generated ? "ALWAYS" : "NEVER"},
+                    {"is_updatable", format_flag(table.entry.kind == kTable)}});
+      if (column.identity != '\0')
+        rows.set_fields({{"identity_generation", column.identity == 'a' ? "ALWAYS" : "BY DEFAULT"}});
+      if (column.has_c_collation)
+        rows.set_fields({{"collation_schema", "pg_catalog"}, {"collation_name", "C"}});
       set_table_name(context, table, rows);
       set_column_type(context, column.type, rows);
     }
@@ -103,7 +128,8 @@ void add_table_constraints(const CatalogContext& context, SystemRows& rows) {
     set_table_name(context, *constraint.table, rows);
     rows.set_fields({{"constraint_type", kTypeNames[static_cast<int>(definition.kind)]},
                      {"is_deferrable", format_flag(definition.is_deferrable)},
-                     {"initially_deferred", format_flag(definition.is_deferred)}, {"enforced", "YES"}});
+                     {"initially_deferred", format_flag(definition.is_deferred)},
+                     {"enforced", "YES"}});
   }
 }
 
@@ -114,9 +140,11 @@ void add_key_columns(const CatalogContext& context, SystemRows& rows) {
       add_constraint_row(context, constraint, rows);
       set_table_name(context, *constraint.table, rows);
       rows.set_fields({{"column_name", key.columns[index]}, {"ordinal_position", index + 1}});
-      const CatalogRelation* parent_index = key.is_key() ? nullptr : context.catalog.find_relation(constraint.index_oid);
+      const CatalogRelation* parent_index =
+          key.is_key() ? nullptr : context.catalog.find_relation(constraint.index_oid);
       if (parent_index == nullptr || index >= key.referenced_columns.size()) continue;
-      rows.set_fields({{"position_in_unique_constraint", parent_index->get_column_number(key.referenced_columns[index])}});
+      rows.set_fields({{"position_in_unique_constraint",
+                        parent_index->get_column_number(key.referenced_columns[index])}});
     }
   }
 }
@@ -124,7 +152,8 @@ void add_key_columns(const CatalogContext& context, SystemRows& rows) {
 void add_constraint_columns(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogConstraint& constraint : context.catalog.get_constraints()) {
     const CatalogRelation* parent = constraint.referenced_table;
-    for (const std::string& column : parent != nullptr ? constraint.definition.referenced_columns : constraint.definition.columns) {
+    for (const std::string& column :
+         parent != nullptr ? constraint.definition.referenced_columns : constraint.definition.columns) {
       add_constraint_row(context, constraint, rows);
       set_table_name(context, parent != nullptr ? *parent : *constraint.table, rows);
       rows.set_fields({{"column_name", column}});
@@ -137,7 +166,9 @@ void add_referential_constraints(const CatalogContext& context, SystemRows& rows
     const StoredConstraint& key = constraint.definition;
     if (key.kind != ConstraintKind::kForeignKey) continue;
     add_constraint_row(context, constraint, rows);
-    rows.set_fields({{"match_option", key.is_match_full ? "FULL" : "NONE"}, {"update_rule", key.update_action}, {"delete_rule", key.delete_action}});
+    rows.set_fields({{"match_option", key.is_match_full ? "FULL" : "NONE"},
+                     {"update_rule", key.update_action},
+                     {"delete_rule", key.delete_action}});
     const CatalogConstraint* parent_key = context.catalog.find_constraint(constraint.index_oid - 1);
     if (parent_key == nullptr || parent_key->index_oid != constraint.index_oid) continue;
     rows.set_fields({{"unique_constraint_catalog", context.get_database_name()},
@@ -150,7 +181,9 @@ void add_check_constraints(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogConstraint& constraint : context.catalog.get_constraints()) {
     if (constraint.definition.kind != ConstraintKind::kCheck) continue;
     add_constraint_row(context, constraint, rows);
-    rows.set_fields({{"check_clause", format_constraint(constraint, false, false).substr(std::string_view("CHECK ").size())}});
+    rows.set_fields(
+        {{"check_clause",
+          format_constraint(constraint, false, false).substr(std::string_view("CHECK ").size())}});
   }
 }
 
@@ -158,10 +191,15 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& sequence : context.catalog.get_relations()) {
     if (sequence.entry.kind != kSequence || sequence.entry.has_property(property::kIdentity)) continue;
     const SequenceOptions options = get_sequence_options(sequence.entry);
-    rows.add_row({{"sequence_catalog", context.get_database_name()}, {"sequence_schema", sequence.name.schema},
-                  {"sequence_name", sequence.name.name}, {"data_type", format_type_name({options.type})},
-                  {"start_value", std::to_string(options.start)}, {"minimum_value", "1"},
-                  {"maximum_value", std::to_string(get_max_integer(options.type))}, {"increment", "1"}, {"cycle_option", "NO"}});
+    rows.add_row({{"sequence_catalog", context.get_database_name()},
+                  {"sequence_schema", sequence.name.schema},
+                  {"sequence_name", sequence.name.name},
+                  {"data_type", format_type_name({options.type})},
+                  {"start_value", std::to_string(options.start)},
+                  {"minimum_value", "1"},
+                  {"maximum_value", std::to_string(get_max_integer(options.type))},
+                  {"increment", "1"},
+                  {"cycle_option", "NO"}});
     set_number_precision({options.type}, rows);
   }
 }

@@ -22,9 +22,11 @@ NamedOids list_objects(const Catalog& catalog, Type type) {
     schemas.push_back({.oid = kInformationSchemaOid, .name = "information_schema"});
     return schemas;
   }
-  NamedOids functions = {{.oid = kArrayInputOid, .name = "array_in"}, {.oid = kEnumInputOid, .name = "enum_in"}};
+  NamedOids functions = {{.oid = kArrayInputOid, .name = "array_in"},
+                         {.oid = kEnumInputOid, .name = "enum_in"}};
   for (const TypeProperties& properties : get_type_properties())
-    functions.push_back({.oid = get_input_function_oid(properties.type), .name = fmt::format("{}in", properties.internal_name)});
+    functions.push_back({.oid = get_input_function_oid(properties.type),
+                         .name = fmt::format("{}in", properties.internal_name)});
   std::ranges::transform(catalog.get_procedures(), std::back_inserter(functions), &CatalogProcedure::entry);
   return functions;
 }
@@ -40,7 +42,8 @@ std::string get_stored_name(const QualifiedName& name) {
   return name.schema.empty() ? name.name : name.get_stored_name();
 }
 
-std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName& name, std::string_view text) {
+std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName& name,
+                                     std::string_view text) {
   if (name.schema.empty() || name.schema == "pg_catalog") {
     consume_prefix(text, "pg_catalog.");
     if (name.name == "name") return kNameTypeOid;
@@ -59,9 +62,11 @@ std::optional<int64_t> find_object_oid(const CatalogContext& context, Type type,
   TokenCursor cursor(text);
   const QualifiedName name = read_qualified_name(cursor);
   if (type == Type::kRegType) return find_type_oid(context.catalog, name, text);
-  if (type != Type::kRegProcedure && !cursor.is_at_end()) throw SqlException(sqlstate::kInvalidName, "invalid name syntax");
+  if (type != Type::kRegProcedure && !cursor.is_at_end())
+    throw SqlException(sqlstate::kInvalidName, "invalid name syntax");
   if (type == Type::kRegClass) {
-    if (const CatalogRelation* relation = context.catalog.find_relation(get_stored_name(name))) return relation->entry.oid;
+    if (const CatalogRelation* relation = context.catalog.find_relation(get_stored_name(name)))
+      return relation->entry.oid;
     const SystemTable* table = find_system_table(name.schema, name.name);
     return table != nullptr ? std::optional(table->oid) : std::nullopt;
   }
@@ -72,13 +77,15 @@ std::optional<int64_t> find_object_oid(const CatalogContext& context, Type type,
 
 int64_t get_object_oid(const CatalogContext& context, Type type, const std::string& text) {
   if (const std::optional<int64_t> oid = find_object_oid(context, type, text)) return *oid;
-  const auto [code, noun] = type == Type::kRegClass       ? std::pair(sqlstate::kUndefinedTable, "relation")
-                            : type == Type::kRegType      ? std::pair(sqlstate::kUndefinedObject, "type")
-                            : type == Type::kRegRole      ? std::pair(sqlstate::kUndefinedObject, "role")
-                            : type == Type::kRegNamespace ? std::pair(sqlstate::kInvalidSchemaName, "schema")
-                                                          : std::pair(sqlstate::kUndefinedFunction, "function");
+  const auto [code, noun] = type == Type::kRegClass  ? std::pair(sqlstate::kUndefinedTable, "relation")
+                            : type == Type::kRegType ? std::pair(sqlstate::kUndefinedObject, "type")
+                            : type == Type::kRegRole ? std::pair(sqlstate::kUndefinedObject, "role")
+                            : type == Type::kRegNamespace
+                                ? std::pair(sqlstate::kInvalidSchemaName, "schema")
+                                : std::pair(sqlstate::kUndefinedFunction, "function");
   TokenCursor cursor(text);
-  throw SqlException(code, fmt::format("{} {} does not exist", noun, quote_for_message(get_stored_name(read_qualified_name(cursor)))));
+  throw SqlException(code, fmt::format("{} {} does not exist", noun,
+                                       quote_for_message(get_stored_name(read_qualified_name(cursor)))));
 }
 
 std::string format_object_name(const CatalogContext& context, Type type, int64_t oid) {

@@ -21,12 +21,14 @@ int64_t get_table_oid(std::string_view name) {
 }
 
 int64_t count_constraints(const CatalogRelation& table, ConstraintKind kind) {
-  return std::ranges::count(table.constraints, kind, [](const CatalogConstraint* constraint) { return constraint->definition.kind; });
+  return std::ranges::count(table.constraints, kind,
+                            [](const CatalogConstraint* constraint) { return constraint->definition.kind; });
 }
 
 // PostgreSQL implements foreign keys with triggers, and psql looks for keys only if this holds.
 bool has_triggers(const CatalogRelation& table) {
-  return !table.triggers.empty() || table.is_referenced || count_constraints(table, ConstraintKind::kForeignKey) != 0;
+  return !table.triggers.empty() || table.is_referenced ||
+         count_constraints(table, ConstraintKind::kForeignKey) != 0;
 }
 
 int64_t count_attributes(const CatalogRelation& relation) {
@@ -42,12 +44,23 @@ std::string format_column_numbers(const CatalogRelation& table, std::span<const 
 void add_classes(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
     const ObjectKind kind = relation.entry.kind;
-    rows.add_row({{"oid", relation.entry.oid}, {"relname", relation.name.name}, {"relnamespace", relation.schema_oid},
-                  {"relowner", kAdminOid}, {"relam", kind == kIndex ? kBtreeOid : kind == kTable ? kHeapOid : 0},
-                  {"relfilenode", kind == kView ? 0 : relation.entry.oid}, {"reltuples", Value(-1.0)},
-                  {"relhasindex", !relation.indexes.empty()}, {"relpersistence", 'p'}, {"relkind", static_cast<char>(kind)},
-                  {"relnatts", count_attributes(relation)}, {"relchecks", count_constraints(relation, ConstraintKind::kCheck)},
-                  {"relhasrules", kind == kView}, {"relhastriggers", has_triggers(relation)}, {"relispopulated", true},
+    rows.add_row({{"oid", relation.entry.oid},
+                  {"relname", relation.name.name},
+                  {"relnamespace", relation.schema_oid},
+                  {"relowner", kAdminOid},
+                  {"relam", kind == kIndex   ? kBtreeOid
+                            : kind == kTable ? kHeapOid
+                                             : 0},
+                  {"relfilenode", kind == kView ? 0 : relation.entry.oid},
+                  {"reltuples", Value(-1.0)},
+                  {"relhasindex", !relation.indexes.empty()},
+                  {"relpersistence", 'p'},
+                  {"relkind", static_cast<char>(kind)},
+                  {"relnatts", count_attributes(relation)},
+                  {"relchecks", count_constraints(relation, ConstraintKind::kCheck)},
+                  {"relhasrules", kind == kView},
+                  {"relhastriggers", has_triggers(relation)},
+                  {"relispopulated", true},
                   {"relreplident", kind == kTable ? 'd' : 'n'}});
   }
 }
@@ -56,18 +69,31 @@ void add_attributes(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
     auto column = relation.columns.begin();
     for (int64_t number = 1; number <= count_attributes(relation); ++number) {
-      rows.add_row({{"attrelid", relation.entry.oid}, {"attnum", number}, {"attstattarget", -1}, {"attcacheoff", -1},
-                    {"atttypmod", -1}, {"attalign", 'i'}, {"attstorage", 'p'}, {"attislocal", true}});
+      rows.add_row({{"attrelid", relation.entry.oid},
+                    {"attnum", number},
+                    {"attstattarget", -1},
+                    {"attcacheoff", -1},
+                    {"atttypmod", -1},
+                    {"attalign", 'i'},
+                    {"attstorage", 'p'},
+                    {"attislocal", true}});
       if (column == relation.columns.end() || column->entry.number != number) {
-        rows.set_fields({{"attname", fmt::format("........pg.dropped.{}........", number)}, {"attisdropped", true}});
+        rows.set_fields(
+            {{"attname", fmt::format("........pg.dropped.{}........", number)}, {"attisdropped", true}});
         continue;
       }
       const Type type = column->type.type;
-      rows.set_fields({{"attname", column->name}, {"atttypid", get_type_oid(type)}, {"attlen", get_type_size(type)},
-                       {"attndims", get_element_type(type) != Type::kUnknown}, {"atttypmod", encode_type_modifier(column->type)},
-                       {"attstorage", get_type_size(type) < 0 ? 'x' : 'p'}, {"attnotnull", column->is_not_null},
-                       {"atthasdef", !column->default_text.empty()}, {"attidentity", column->identity},
-                       {"attgenerated", column->generated}, {"attcollation", get_collation_oid(*column)}});
+      rows.set_fields({{"attname", column->name},
+                       {"atttypid", get_type_oid(type)},
+                       {"attlen", get_type_size(type)},
+                       {"attndims", get_element_type(type) != Type::kUnknown},
+                       {"atttypmod", encode_type_modifier(column->type)},
+                       {"attstorage", get_type_size(type) < 0 ? 'x' : 'p'},
+                       {"attnotnull", column->is_not_null},
+                       {"atthasdef", !column->default_text.empty()},
+                       {"attidentity", column->identity},
+                       {"attgenerated", column->generated},
+                       {"attcollation", get_collation_oid(*column)}});
       ++column;
     }
   }
@@ -77,13 +103,20 @@ void add_defaults(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& table : context.catalog.get_relations()) {
     for (const CatalogColumn& column : table.columns) {
       if (column.default_text.empty()) continue;
-      rows.add_row({{"oid", column.entry.oid}, {"adrelid", table.entry.oid}, {"adnum", column.entry.number}, {"adbin", column.default_text}});
+      rows.add_row({{"oid", column.entry.oid},
+                    {"adrelid", table.entry.oid},
+                    {"adnum", column.entry.number},
+                    {"adbin", column.default_text}});
     }
   }
 }
 
 char encode_action(std::string_view action) {
-  return action == "RESTRICT" ? 'r' : action == "CASCADE" ? 'c' : action == "SET NULL" ? 'n' : action == "SET DEFAULT" ? 'd' : 'a';
+  return action == "RESTRICT"      ? 'r'
+         : action == "CASCADE"     ? 'c'
+         : action == "SET NULL"    ? 'n'
+         : action == "SET DEFAULT" ? 'd'
+                                   : 'a';
 }
 
 void add_constraints(const CatalogContext& context, SystemRows& rows) {
@@ -91,22 +124,33 @@ void add_constraints(const CatalogContext& context, SystemRows& rows) {
     const StoredConstraint& definition = constraint.definition;
     const CatalogRelation& table = *constraint.table;
     const bool is_check = definition.kind == ConstraintKind::kCheck;
-    rows.add_row({{"oid", constraint.entry.oid}, {"conname", definition.name}, {"connamespace", table.schema_oid},
-                  {"contype", "pucf"[static_cast<int>(definition.kind)]}, {"condeferrable", definition.is_deferrable},
-                  {"condeferred", definition.is_deferred}, {"convalidated", !constraint.entry.has_property(property::kNotValid)},
-                  {"conrelid", table.entry.oid}, {"conindid", constraint.index_oid}, {"confupdtype", ' '},
-                  {"confdeltype", ' '}, {"confmatchtype", ' '}, {"conislocal", true}, {"connoinherit", !is_check}});
-    if (!definition.columns.empty()) rows.set_fields({{"conkey", format_column_numbers(table, definition.columns)}});
+    rows.add_row({{"oid", constraint.entry.oid},
+                  {"conname", definition.name},
+                  {"connamespace", table.schema_oid},
+                  {"contype", "pucf"[static_cast<int>(definition.kind)]},
+                  {"condeferrable", definition.is_deferrable},
+                  {"condeferred", definition.is_deferred},
+                  {"convalidated", !constraint.entry.has_property(property::kNotValid)},
+                  {"conrelid", table.entry.oid},
+                  {"conindid", constraint.index_oid},
+                  {"confupdtype", ' '},
+                  {"confdeltype", ' '},
+                  {"confmatchtype", ' '},
+                  {"conislocal", true},
+                  {"connoinherit", !is_check}});
+    if (!definition.columns.empty())
+      rows.set_fields({{"conkey", format_column_numbers(table, definition.columns)}});
     if (is_check) {
       const std::string& source = constraint.entry.source;
       rows.set_fields({{"conbin", source.empty() ? definition.condition_sql : source}});
     }
     if (constraint.referenced_table == nullptr) continue;
-    rows.set_fields({{"confrelid", constraint.referenced_table->entry.oid},
-                     {"confkey", format_column_numbers(*constraint.referenced_table, definition.referenced_columns)},
-                     {"confupdtype", encode_action(definition.update_action)},
-                     {"confdeltype", encode_action(definition.delete_action)},
-                     {"confmatchtype", definition.is_match_full ? 'f' : 's'}});
+    rows.set_fields(
+        {{"confrelid", constraint.referenced_table->entry.oid},
+         {"confkey", format_column_numbers(*constraint.referenced_table, definition.referenced_columns)},
+         {"confupdtype", encode_action(definition.update_action)},
+         {"confdeltype", encode_action(definition.delete_action)},
+         {"confmatchtype", definition.is_match_full ? 'f' : 's'}});
   }
 }
 
@@ -127,11 +171,20 @@ void add_indexes(const CatalogContext& context, SystemRows& rows) {
       options.push_back((key.is_descending ? 1 : 0) + (key.has_nulls_first ? 2 : 0));
     }
     std::ranges::copy(index.index.included_columns, std::back_inserter(columns));
-    rows.add_row({{"indexrelid", index.entry.oid}, {"indrelid", index.table->entry.oid}, {"indnatts", columns.size()},
-                  {"indnkeyatts", options.size()}, {"indisunique", index.is_unique}, {"indisprimary", index.is_primary},
-                  {"indimmediate", true}, {"indisvalid", true}, {"indisready", true}, {"indislive", true},
-                  {"indkey", format_column_numbers(*index.table, columns)}, {"indcollation", format_integer_array(collations)},
-                  {"indclass", format_integer_array(classes)}, {"indoption", format_integer_array(options)},
+    rows.add_row({{"indexrelid", index.entry.oid},
+                  {"indrelid", index.table->entry.oid},
+                  {"indnatts", columns.size()},
+                  {"indnkeyatts", options.size()},
+                  {"indisunique", index.is_unique},
+                  {"indisprimary", index.is_primary},
+                  {"indimmediate", true},
+                  {"indisvalid", true},
+                  {"indisready", true},
+                  {"indislive", true},
+                  {"indkey", format_column_numbers(*index.table, columns)},
+                  {"indcollation", format_integer_array(collations)},
+                  {"indclass", format_integer_array(classes)},
+                  {"indoption", format_integer_array(options)},
                   {"indexprs", make_optional_text(fmt::to_string(fmt::join(expressions, ", ")))},
                   {"indpred", make_optional_text(enclose_expression(index.index.predicate))}});
   }
@@ -141,13 +194,19 @@ void add_triggers(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& table : context.catalog.get_relations()) {
     for (const CatalogTrigger& trigger : table.triggers) {
       // PostgreSQL's bits of tgtype. Each trigger runs for each row.
-      constexpr std::pair<std::string_view, int> kTypeBits[] = {{"BEFORE", 2}, {"INSERT", 4}, {"DELETE", 8}, {"UPDATE", 16}, {"INSTEAD", 64}};
+      constexpr std::pair<std::string_view, int> kTypeBits[] = {
+          {"BEFORE", 2}, {"INSERT", 4}, {"DELETE", 8}, {"UPDATE", 16}, {"INSTEAD", 64}};
       int type = 1;
       for (TokenCursor cursor(trigger.text); !cursor.accept_token("ON"); cursor.read_token()) {
         for (const auto& [keyword, bit] : kTypeBits) type |= cursor.peek_token().is(keyword) ? bit : 0;
       }
-      rows.add_row({{"oid", trigger.entry.oid}, {"tgrelid", table.entry.oid}, {"tgname", trigger.entry.name},
-                    {"tgtype", type}, {"tgenabled", 'O'}, {"tgattr", "[]"}, {"tgargs", Value(Blob())}});
+      rows.add_row({{"oid", trigger.entry.oid},
+                    {"tgrelid", table.entry.oid},
+                    {"tgname", trigger.entry.name},
+                    {"tgtype", type},
+                    {"tgenabled", 'O'},
+                    {"tgattr", "[]"},
+                    {"tgargs", Value(Blob())}});
     }
   }
 }
@@ -160,8 +219,13 @@ int64_t get_rule_oid(const CatalogRelation& view) {
 void add_rules(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& view : context.catalog.get_relations()) {
     if (view.entry.kind != kView) continue;
-    rows.add_row({{"oid", get_rule_oid(view)}, {"rulename", "_RETURN"}, {"ev_class", view.entry.oid}, {"ev_type", '1'},
-                  {"ev_enabled", 'O'}, {"is_instead", true}, {"ev_action", view.query}});
+    rows.add_row({{"oid", get_rule_oid(view)},
+                  {"rulename", "_RETURN"},
+                  {"ev_class", view.entry.oid},
+                  {"ev_type", '1'},
+                  {"ev_enabled", 'O'},
+                  {"is_instead", true},
+                  {"ev_action", view.query}});
   }
 }
 
@@ -169,31 +233,44 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& sequence : context.catalog.get_relations()) {
     if (sequence.entry.kind != kSequence) continue;
     const SequenceOptions options = get_sequence_options(sequence.entry);
-    rows.add_row({{"seqrelid", sequence.entry.oid}, {"seqtypid", get_type_oid(options.type)}, {"seqstart", options.start},
-                  {"seqincrement", 1}, {"seqmax", get_max_integer(options.type)}, {"seqmin", 1}, {"seqcache", 1}});
+    rows.add_row({{"seqrelid", sequence.entry.oid},
+                  {"seqtypid", get_type_oid(options.type)},
+                  {"seqstart", options.start},
+                  {"seqincrement", 1},
+                  {"seqmax", get_max_integer(options.type)},
+                  {"seqmin", 1},
+                  {"seqcache", 1}});
   }
 }
 
 void add_dependencies(const CatalogContext& context, SystemRows& rows) {
   const auto add_dependency = [&](std::string_view table, int64_t oid, std::string_view referenced_table,
                                   int64_t referenced_oid, int64_t column_number, char type) {
-    rows.add_row({{"classid", get_table_oid(table)}, {"objid", oid}, {"refclassid", get_table_oid(referenced_table)},
-                  {"refobjid", referenced_oid}, {"refobjsubid", column_number}, {"deptype", type}});
+    rows.add_row({{"classid", get_table_oid(table)},
+                  {"objid", oid},
+                  {"refclassid", get_table_oid(referenced_table)},
+                  {"refobjid", referenced_oid},
+                  {"refobjsubid", column_number},
+                  {"deptype", type}});
   };
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
     const CatalogEntry& entry = relation.entry;
-    if (entry.kind != kIndex) add_dependency("pg_class", entry.oid, "pg_namespace", relation.schema_oid, 0, 'n');
+    if (entry.kind != kIndex)
+      add_dependency("pg_class", entry.oid, "pg_namespace", relation.schema_oid, 0, 'n');
     if (entry.kind == kSequence && relation.table != nullptr) {
       add_dependency("pg_class", entry.oid, "pg_class", relation.table->entry.oid, entry.number,
                      entry.has_property(property::kIdentity) ? 'i' : 'a');
     }
-    if (entry.kind == kIndex && entry.parent_oid != 0) add_dependency("pg_class", entry.oid, "pg_class", entry.parent_oid, 0, 'a');
-    if (entry.kind == kView) add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", entry.oid, 0, 'i');
+    if (entry.kind == kIndex && entry.parent_oid != 0)
+      add_dependency("pg_class", entry.oid, "pg_class", entry.parent_oid, 0, 'a');
+    if (entry.kind == kView)
+      add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", entry.oid, 0, 'i');
     for (const std::string& name : list_source_names(relation.query)) {
       if (const CatalogRelation* source = context.catalog.find_relation(name))
         add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", source->entry.oid, 0, 'n');
     }
-    for (const CatalogColumn& column : entry.kind == kIndex ? std::span<const CatalogColumn>() : relation.columns) {
+    for (const CatalogColumn& column :
+         entry.kind == kIndex ? std::span<const CatalogColumn>() : relation.columns) {
       if (is_enum_type(column.type.type)) {
         add_dependency("pg_class", entry.oid, "pg_type", get_type_oid(column.type.type), 0, 'n');
         rows.set_fields({{"objsubid", column.entry.number}});
@@ -209,8 +286,10 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogConstraint& constraint : context.catalog.get_constraints()) {
     const int64_t oid = constraint.entry.oid;
     for (const std::string& column : constraint.definition.columns)
-      add_dependency("pg_constraint", oid, "pg_class", constraint.table->entry.oid, constraint.table->get_column_number(column), 'a');
-    if (constraint.definition.is_key()) add_dependency("pg_class", constraint.index_oid, "pg_constraint", oid, 0, 'i');
+      add_dependency("pg_constraint", oid, "pg_class", constraint.table->entry.oid,
+                     constraint.table->get_column_number(column), 'a');
+    if (constraint.definition.is_key())
+      add_dependency("pg_class", constraint.index_oid, "pg_constraint", oid, 0, 'i');
     if (constraint.referenced_table == nullptr) continue;
     for (const std::string& column : constraint.definition.referenced_columns) {
       add_dependency("pg_constraint", oid, "pg_class", constraint.referenced_table->entry.oid,
@@ -224,8 +303,10 @@ void add_descriptions(const CatalogContext& context, SystemRows& rows) {
   const auto add_comment = [&](const CatalogEntry& entry, std::string_view table) {
     if (!entry.comment) return;
     const bool is_column = entry.kind == kColumn;
-    rows.add_row({{"objoid", is_column ? entry.parent_oid : entry.oid}, {"classoid", get_table_oid(table)},
-                  {"objsubid", is_column ? entry.number : 0}, {"description", *entry.comment}});
+    rows.add_row({{"objoid", is_column ? entry.parent_oid : entry.oid},
+                  {"classoid", get_table_oid(table)},
+                  {"objsubid", is_column ? entry.number : 0},
+                  {"description", *entry.comment}});
   };
   const Catalog& catalog = context.catalog;
   for (const CatalogRelation& relation : catalog.get_relations()) {
@@ -233,7 +314,8 @@ void add_descriptions(const CatalogContext& context, SystemRows& rows) {
     for (const CatalogColumn& column : relation.columns) add_comment(column.entry, "pg_class");
     for (const CatalogTrigger& trigger : relation.triggers) add_comment(trigger.entry, "pg_trigger");
   }
-  for (const CatalogConstraint& constraint : catalog.get_constraints()) add_comment(constraint.entry, "pg_constraint");
+  for (const CatalogConstraint& constraint : catalog.get_constraints())
+    add_comment(constraint.entry, "pg_constraint");
   for (const CatalogEntry& schema : catalog.get_schemas()) add_comment(schema, "pg_namespace");
   for (const CatalogEnum& type : catalog.get_enums()) add_comment(type.entry, "pg_type");
   for (const CatalogProcedure& procedure : catalog.get_procedures()) add_comment(procedure.entry, "pg_proc");
@@ -249,30 +331,46 @@ void add_relations_of(const CatalogContext& context, SystemRows& rows) {
 }
 
 void add_table_summary(const CatalogContext& /*context*/, const CatalogRelation& table, SystemRows& rows) {
-  rows.add_row({{"tablename", table.name.name}, {"tableowner", "admin"}, {"hasindexes", !table.indexes.empty()},
+  rows.add_row({{"tablename", table.name.name},
+                {"tableowner", "admin"},
+                {"hasindexes", !table.indexes.empty()},
                 {"hastriggers", has_triggers(table)}});
 }
 
 void add_table_statistics(const CatalogContext& /*context*/, const CatalogRelation& table, SystemRows& rows) {
-  rows.add_row({{"relid", table.entry.oid}, {"relname", table.name.name}, {"heap_blks_read", Value()}, {"heap_blks_hit", Value()},
-                {"idx_blks_read", Value()}, {"idx_blks_hit", Value()}});
+  rows.add_row({{"relid", table.entry.oid},
+                {"relname", table.name.name},
+                {"heap_blks_read", Value()},
+                {"heap_blks_hit", Value()},
+                {"idx_blks_read", Value()},
+                {"idx_blks_hit", Value()}});
 }
 
 void add_view_summary(const CatalogContext& context, const CatalogRelation& view, SystemRows& rows) {
-  rows.add_row({{"viewname", view.name.name}, {"viewowner", "admin"},
+  rows.add_row({{"viewname", view.name.name},
+                {"viewowner", "admin"},
                 {"definition", format_view_query(context.catalog, view, context.qualifies_public())}});
 }
 
 void add_index_summary(const CatalogContext& /*context*/, const CatalogRelation& index, SystemRows& rows) {
-  rows.add_row({{"tablename", index.table->name.name}, {"indexname", index.name.name}, {"indexdef", format_index(index, true)}});
+  rows.add_row({{"tablename", index.table->name.name},
+                {"indexname", index.name.name},
+                {"indexdef", format_index(index, true)}});
 }
 
 // A sequence's last value is not known on one node.
-void add_sequence_summary(const CatalogContext& /*context*/, const CatalogRelation& sequence, SystemRows& rows) {
+void add_sequence_summary(const CatalogContext& /*context*/, const CatalogRelation& sequence,
+                          SystemRows& rows) {
   const SequenceOptions options = get_sequence_options(sequence.entry);
-  rows.add_row({{"sequencename", sequence.name.name}, {"sequenceowner", "admin"}, {"data_type", get_type_oid(options.type)},
-                {"start_value", options.start}, {"min_value", 1}, {"max_value", get_max_integer(options.type)},
-                {"increment_by", 1}, {"cache_size", 1}, {"last_value", Value()}});
+  rows.add_row({{"sequencename", sequence.name.name},
+                {"sequenceowner", "admin"},
+                {"data_type", get_type_oid(options.type)},
+                {"start_value", options.start},
+                {"min_value", 1},
+                {"max_value", get_max_integer(options.type)},
+                {"increment_by", 1},
+                {"cache_size", 1},
+                {"last_value", Value()}});
 }
 
 void add_access_methods(const CatalogContext& /*context*/, SystemRows& rows) {
@@ -282,14 +380,21 @@ void add_access_methods(const CatalogContext& /*context*/, SystemRows& rows) {
 
 void add_operator_classes(const CatalogContext& /*context*/, SystemRows& rows) {
   const auto add_class = [&](int64_t oid, std::string_view name, Type type, bool is_default) {
-    rows.add_row({{"oid", oid}, {"opcmethod", kBtreeOid}, {"opcname", name}, {"opcnamespace", kCatalogSchemaOid},
-                  {"opcowner", kAdminOid}, {"opcintype", get_type_oid(type)}, {"opcdefault", is_default}});
+    rows.add_row({{"oid", oid},
+                  {"opcmethod", kBtreeOid},
+                  {"opcname", name},
+                  {"opcnamespace", kCatalogSchemaOid},
+                  {"opcowner", kAdminOid},
+                  {"opcintype", get_type_oid(type)},
+                  {"opcdefault", is_default}});
   };
   for (const TypeProperties& type : get_type_properties()) {
     if (type.type != Type::kVarchar)
-      add_class(get_operator_class_oid(type.type), fmt::format("{}_ops", type.internal_name), type.type, true);
+      add_class(get_operator_class_oid(type.type), fmt::format("{}_ops", type.internal_name), type.type,
+                true);
   }
-  for (const auto& [name, type] : kPatternOperatorClasses) add_class(get_operator_class_oid(type, name), name, type, false);
+  for (const auto& [name, type] : kPatternOperatorClasses)
+    add_class(get_operator_class_oid(type, name), name, type, false);
 }
 
 }  // namespace

@@ -38,14 +38,16 @@ std::optional<ColumnSequence> find_column_sequence(std::string_view table, std::
     if (token.kind == TokenKind::kString) arguments.push_back(unquote_token(token));
   }
   if (arguments.empty()) return std::nullopt;
-  return ColumnSequence{arguments[0], arguments.size() > 1 ? arguments[1] : to_lower(fmt::format("{}_{}_seq", table, column)),
-                        arguments.size() > 2};
+  return ColumnSequence{
+      arguments[0], arguments.size() > 1 ? arguments[1] : to_lower(fmt::format("{}_{}_seq", table, column)),
+      arguments.size() > 2};
 }
 
 std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& name) {
   const std::optional<CatalogEntry> entry = schema.find_catalog_entry({ObjectKind::kSequence}, name);
   if (!entry) return std::nullopt;
-  return ColumnSequence{entry->source, entry->name, false, get_max_integer(get_sequence_options(*entry).type)};
+  return ColumnSequence{entry->source, entry->name, false,
+                        get_max_integer(get_sequence_options(*entry).type)};
 }
 
 std::vector<std::string> list_drawn_sequences(std::string_view sql) {

@@ -1,9 +1,10 @@
 #include "dialect/catalog/source_text.h"
 
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/parser.h"
-#include <fmt/format.h>
-#include "base/sqlstate.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 
@@ -15,7 +16,8 @@ bool is_column_reference(const TokenCursor& cursor, uint32_t index, std::string_
   const Token& token = cursor.get_token(index);
   const Token& next = cursor.get_token(index + 1);
   if (!token.is_identifier() || !equals_ignoring_case(unquote_token(token), column)) return false;
-  if (token.kind == TokenKind::kWord && is_reserved_word(token) && !token.is_any({"COMMIT", "INDEX", "TRANSACTION"}))
+  if (token.kind == TokenKind::kWord && is_reserved_word(token) &&
+      !token.is_any({"COMMIT", "INDEX", "TRANSACTION"}))
     return false;
   return !next.is_any({"(", "."}) && next.kind != TokenKind::kString &&
          !cursor.get_token(index - 1).is_any({"::", "AS", "COLLATE"}) &&
@@ -61,7 +63,8 @@ std::string normalize_expression(std::string_view expression) {
     const Token& token = cursor.get_token(index);
     if (index != range.begin && cursor.get_token(index - 1).text.end() != token.text.begin()) text += ' ';
     const std::string name = token.kind == TokenKind::kQuotedIdentifier ? unquote_token(token) : "";
-    text += name.empty() || is_reserved_word({.text = name}) ? std::string(token.text) : format_identifier(name);
+    text +=
+        name.empty() || is_reserved_word({.text = name}) ? std::string(token.text) : format_identifier(name);
   }
   return text;
 }
@@ -79,7 +82,8 @@ std::string rename_column_references(std::string_view expression, std::string_vi
   const TokenCursor cursor(expression);
   std::vector<TextEdit> edits;
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    if (is_column_reference(cursor, index, column)) edits.push_back({{index, index + 1}, quote_identifier(new_name)});
+    if (is_column_reference(cursor, index, column))
+      edits.push_back({{index, index + 1}, quote_identifier(new_name)});
   }
   return apply_text_edits(cursor, edits);
 }

@@ -1,4 +1,5 @@
-// Reads and edits the text of expressions by their tokens, so that it applies to a client's SQL and to SQLite's.
+// Reads and edits the text of expressions by their tokens, so that it applies to a client's SQL and to
+// SQLite's.
 #pragma once
 
 #include <string>

@@ -35,7 +35,8 @@ std::string read_term(TokenCursor& cursor) {
 }
 
 std::string read_conflict_clause(TokenCursor& cursor) {
-  return cursor.accept_sequence({"ON", "CONFLICT"}) ? fmt::format(" ON CONFLICT {}", cursor.read_token().text) : "";
+  return cursor.accept_sequence({"ON", "CONFLICT"}) ? fmt::format(" ON CONFLICT {}", cursor.read_token().text)
+                                                    : "";
 }
 
 // Reads the first name of each item.
@@ -143,7 +144,8 @@ void read_generated_clause(TokenCursor& cursor, StoredColumn& column) {
   while (!cursor.read_token().is("AS")) {
   }
   column.is_identity = cursor.accept_token("IDENTITY");
-  if (cursor.peek_token().is("(")) (column.is_identity ? column.sequence_options : column.generated_sql) = read_term(cursor);
+  if (cursor.peek_token().is("("))
+    (column.is_identity ? column.sequence_options : column.generated_sql) = read_term(cursor);
   column.is_stored = !cursor.accept_token("VIRTUAL") && cursor.accept_token("STORED");
 }
 
@@ -178,8 +180,10 @@ void bind_constraint_columns(StoredTable& table) {
       constraint.columns.clear();
       const std::string lower_condition = to_lower(constraint.condition_sql);
       for (const StoredColumn& column : table.columns) {
-        const bool may_occur = contains_character(column.name, '"') || lower_condition.find(to_lower(column.name)) != std::string::npos;
-        if (may_occur && reads_column(constraint.condition_sql, column.name)) constraint.columns.push_back(column.name);
+        const bool may_occur = contains_character(column.name, '"') ||
+                               lower_condition.find(to_lower(column.name)) != std::string::npos;
+        if (may_occur && reads_column(constraint.condition_sql, column.name))
+          constraint.columns.push_back(column.name);
       }
     }
     for (std::string& name : constraint.columns) {
@@ -199,7 +203,8 @@ std::string format_column(const StoredColumn& column) {
   } else if (!column.default_sql.empty()) {
     sql += " DEFAULT " + column.default_sql;
   }
-  if (!column.generated_sql.empty()) sql += " AS " + column.generated_sql + (column.is_stored ? " STORED" : "");
+  if (!column.generated_sql.empty())
+    sql += " AS " + column.generated_sql + (column.is_stored ? " STORED" : "");
   return sql;
 }
 
@@ -234,7 +239,8 @@ IndexKey read_index_key(TokenCursor& cursor) {
 }  // namespace
 
 bool StoredConstraint::has_column(std::string_view column) const {
-  return std::ranges::any_of(columns, [&](const std::string& other) { return equals_ignoring_case(other, column); });
+  return std::ranges::any_of(columns,
+                             [&](const std::string& other) { return equals_ignoring_case(other, column); });
 }
 
 std::string StoredConstraint::format_timing() const {
@@ -295,16 +301,23 @@ void name_constraints(StoredTable& table, std::string_view table_name,
     const bool has_column_names = kind == kCheck ? constraint.columns.size() == 1 : kind != kPrimaryKey;
     constraint.name = generate_object_name(
         table_name, std::span(constraint.columns).first(has_column_names ? constraint.columns.size() : 0),
-        kind == kPrimaryKey ? "pkey" : kind == kUnique ? "key" : kind == kCheck ? "check" : "fkey",
-        [&](const std::string& name) { return names.contains(name) || (constraint.is_key() && is_relation(name)); });
+        kind == kPrimaryKey ? "pkey"
+        : kind == kUnique   ? "key"
+        : kind == kCheck    ? "check"
+                            : "fkey",
+        [&](const std::string& name) {
+          return names.contains(name) || (constraint.is_key() && is_relation(name));
+        });
     names.insert(constraint.name);
   }
 }
 
 bool IndexDefinition::reads_column(std::string_view column) const {
   return sql::reads_column(predicate, column) ||
-         std::ranges::any_of(keys, [&](const IndexKey& key) { return sql::reads_column(key.expression, column); }) ||
-         std::ranges::any_of(included_columns, [&](const std::string& name) { return equals_ignoring_case(name, column); });
+         std::ranges::any_of(
+             keys, [&](const IndexKey& key) { return sql::reads_column(key.expression, column); }) ||
+         std::ranges::any_of(included_columns,
+                             [&](const std::string& name) { return equals_ignoring_case(name, column); });
 }
 
 std::string_view get_index_body(std::string_view sql) {

@@ -1,5 +1,5 @@
-// The parts of a table's or an index's text. A schema change edits a StoredTable, and prints it again. The parsers
-// do not look inside expressions, so they also split a client's statement. Their input must be valid.
+// The parts of a table's or an index's text. A schema change edits a StoredTable, and prints it again. The
+// parsers do not look inside expressions, so they also split a client's statement. Their input must be valid.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -18,7 +18,7 @@ struct StoredColumn {
   // The value in the rows that are older than the column, if that is not `default_sql`.
   std::string missing_sql;
   std::string generated_sql;
-  bool is_stored = false;   // Of a generated column.
+  bool is_stored = false;    // Of a generated column.
   bool is_identity = false;  // Only in a client's statement, as is the next.
   std::string sequence_options;
 };
@@ -62,8 +62,9 @@ std::string format_stored_table(const StoredTable& table);
 
 // Gives each constraint without a name the one that PostgreSQL would. `table_name` has no schema. A key also
 // avoids the names for which `is_relation` holds.
-void name_constraints(StoredTable& table, std::string_view table_name,
-                      absl::FunctionRef<bool(const std::string&)> is_relation = [](const std::string&) { return false; });
+void name_constraints(
+    StoredTable& table, std::string_view table_name,
+    absl::FunctionRef<bool(const std::string&)> is_relation = [](const std::string&) { return false; });
 
 struct IndexKey {
   std::string expression;

@@ -1,5 +1,5 @@
-// The columns that the tables of pg_catalog and information_schema have in PostgreSQL 15. Clients choose their
-// queries by the reported server_version.
+// The columns that the tables of pg_catalog and information_schema have in PostgreSQL 15. Clients choose
+// their queries by the reported server_version.
 #include <array>
 
 #include "dialect/catalog/system_tables.h"
@@ -8,27 +8,22 @@ namespace quorate::sql {
 namespace {
 
 constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
-    {"pg_am", 2601,
-     "oid:oid amname amhandler:regproc amtype:char"},
+    {"pg_am", 2601, "oid:oid amname amhandler:regproc amtype:char"},
     {"pg_amop", 2602,
      "oid:oid amopfamily:oid amoplefttype:oid amoprighttype:oid amopstrategy:int2 amoppurpose:char "
      "amopopr:oid amopmethod:oid amopsortfamily:oid"},
     {"pg_amproc", 2603,
      "oid:oid amprocfamily:oid amproclefttype:oid amprocrighttype:oid amprocnum:int2 amproc:regproc"},
-    {"pg_attrdef", 2604,
-     "oid:oid adrelid:oid adnum:int2 adbin"},
+    {"pg_attrdef", 2604, "oid:oid adrelid:oid adnum:int2 adbin"},
     {"pg_attribute", 1249,
      "attrelid:oid attname atttypid:oid attstattarget:int4 attlen:int2 attnum:int2 attndims:int4 "
      "attcacheoff:int4 atttypmod:int4 attbyval:bool attalign:char attstorage:char attcompression:char "
      "attnotnull:bool atthasdef:bool atthasmissing:bool attidentity:char attgenerated:char "
      "attisdropped:bool attislocal:bool attinhcount:int4 attcollation:oid attacl:_text attoptions:_text "
      "attfdwoptions:_text attmissingval"},
-    {"pg_auth_members", 1261,
-     "roleid:oid member:oid grantor:oid admin_option:bool"},
-    {"pg_available_extensions", 12081,
-     "name default_version installed_version comment"},
-    {"pg_cast", 2605,
-     "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
+    {"pg_auth_members", 1261, "roleid:oid member:oid grantor:oid admin_option:bool"},
+    {"pg_available_extensions", 12081, "name default_version installed_version comment"},
+    {"pg_cast", 2605, "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
     {"pg_class", 1259,
      "oid:oid relname relnamespace:oid reltype:oid reloftype:oid relowner:oid relam:oid relfilenode:oid "
      "reltablespace:oid relpages:int4 reltuples:float4 relallvisible:int4 reltoastrelid:oid "
@@ -52,16 +47,12 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "oid:oid datname datdba:oid encoding:int4 datlocprovider:char datistemplate:bool datallowconn:bool "
      "datconnlimit:int4 datfrozenxid:oid datminmxid:oid dattablespace:oid datcollate datctype "
      "daticulocale datcollversion datacl:_text"},
-    {"pg_db_role_setting", 2964,
-     "setdatabase:oid setrole:oid setconfig:_text"},
-    {"pg_default_acl", 826,
-     "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_text"},
+    {"pg_db_role_setting", 2964, "setdatabase:oid setrole:oid setconfig:_text"},
+    {"pg_default_acl", 826, "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_text"},
     {"pg_depend", 2608,
      "classid:oid objid:oid objsubid:int4 refclassid:oid refobjid:oid refobjsubid:int4 deptype:char"},
-    {"pg_description", 2609,
-     "objoid:oid classoid:oid objsubid:int4 description"},
-    {"pg_enum", 3501,
-     "oid:oid enumtypid:oid enumsortorder:float4 enumlabel"},
+    {"pg_description", 2609, "objoid:oid classoid:oid objsubid:int4 description"},
+    {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel"},
     {"pg_event_trigger", 3466,
      "oid:oid evtname evtevent evtowner:oid evtfoid:oid evtenabled:char evttags:_text"},
     {"pg_extension", 3079,
@@ -71,29 +62,23 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "oid:oid fdwname fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_text fdwoptions:_text"},
     {"pg_foreign_server", 1417,
      "oid:oid srvname srvowner:oid srvfdw:oid srvtype srvversion srvacl:_text srvoptions:_text"},
-    {"pg_foreign_table", 3118,
-     "ftrelid:oid ftserver:oid ftoptions:_text"},
+    {"pg_foreign_table", 3118, "ftrelid:oid ftserver:oid ftoptions:_text"},
     {"pg_index", 2610,
      "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
      "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool indimmediate:bool "
      "indisclustered:bool indisvalid:bool indcheckxmin:bool indisready:bool indislive:bool "
      "indisreplident:bool indkey:int2vector indcollation:oidvector indclass:oidvector "
      "indoption:int2vector indexprs indpred"},
-    {"pg_indexes", 12043,
-     "schemaname tablename indexname tablespace indexdef"},
-    {"pg_inherits", 2611,
-     "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
-    {"pg_init_privs", 3394,
-     "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_text"},
+    {"pg_indexes", 12043, "schemaname tablename indexname tablespace indexdef"},
+    {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
+    {"pg_init_privs", 3394, "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_text"},
     {"pg_language", 2612,
      "oid:oid lanname lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid laninline:oid "
      "lanvalidator:oid lanacl:_text"},
-    {"pg_largeobject_metadata", 2995,
-     "oid:oid lomowner:oid lomacl:_text"},
+    {"pg_largeobject_metadata", 2995, "oid:oid lomowner:oid lomacl:_text"},
     {"pg_matviews", 12038,
      "schemaname matviewname matviewowner tablespace hasindexes:bool ispopulated:bool definition"},
-    {"pg_namespace", 2615,
-     "oid:oid nspname nspowner:oid nspacl:_text"},
+    {"pg_namespace", 2615, "oid:oid nspname nspowner:oid nspacl:_text"},
     {"pg_opclass", 2616,
      "oid:oid opcmethod:oid opcname opcnamespace:oid opcowner:oid opcfamily:oid opcintype:oid "
      "opcdefault:bool opckeytype:oid"},
@@ -101,8 +86,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "oid:oid oprname oprnamespace:oid oprowner:oid oprkind:char oprcanmerge:bool oprcanhash:bool "
      "oprleft:oid oprright:oid oprresult:oid oprcom:oid oprnegate:oid oprcode:regproc oprrest:regproc "
      "oprjoin:regproc"},
-    {"pg_opfamily", 2753,
-     "oid:oid opfmethod:oid opfname opfnamespace:oid opfowner:oid"},
+    {"pg_opfamily", 2753, "oid:oid opfmethod:oid opfname opfnamespace:oid opfowner:oid"},
     {"pg_partitioned_table", 3350,
      "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector partclass:oidvector "
      "partcollation:oidvector partexprs"},
@@ -117,10 +101,8 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_publication", 6104,
      "oid:oid pubname pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool "
      "pubtruncate:bool pubviaroot:bool"},
-    {"pg_publication_namespace", 6237,
-     "oid:oid pnpubid:oid pnnspid:oid"},
-    {"pg_publication_rel", 6106,
-     "oid:oid prpubid:oid prrelid:oid prqual prattrs:int2vector"},
+    {"pg_publication_namespace", 6237, "oid:oid pnpubid:oid pnnspid:oid"},
+    {"pg_publication_rel", 6106, "oid:oid prpubid:oid prrelid:oid prqual prattrs:int2vector"},
     {"pg_range", 3541,
      "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid rngcanonical:regproc "
      "rngsubdiff:regproc"},
@@ -130,8 +112,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "rolname rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool rolcanlogin:bool "
      "rolreplication:bool rolconnlimit:int4 rolpassword rolvaliduntil:timestamptz rolbypassrls:bool "
      "rolconfig:_text oid:oid"},
-    {"pg_seclabel", 3596,
-     "objoid:oid classoid:oid objsubid:int4 provider label"},
+    {"pg_seclabel", 3596, "objoid:oid classoid:oid objsubid:int4 provider label"},
     {"pg_seclabels", 12099,
      "objoid:oid classoid:oid objsubid:int4 objtype objnamespace:oid objname provider label"},
     {"pg_sequence", 2224,
@@ -143,8 +124,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_settings", 12104,
      "name setting unit category short_desc extra_desc context vartype source min_val max_val "
      "enumvals:_text boot_val reset_val sourcefile sourceline:int4 pending_restart:bool"},
-    {"pg_shdescription", 2396,
-     "objoid:oid classoid:oid description"},
+    {"pg_shdescription", 2396, "objoid:oid classoid:oid description"},
     {"pg_statio_all_tables", 12170,
      "relid:oid schemaname relname heap_blks_read:int8 heap_blks_hit:int8 idx_blks_read:int8 "
      "idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 tidx_blks_read:int8 tidx_blks_hit:int8"},
@@ -155,28 +135,22 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "oid:oid subdbid:oid subskiplsn subname subowner:oid subenabled:bool subbinary:bool substream:bool "
      "subtwophasestate:char subdisableonerr:bool subconninfo subslotname subsynccommit "
      "subpublications:_text"},
-    {"pg_subscription_rel", 6102,
-     "srsubid:oid srrelid:oid srsubstate:char srsublsn"},
+    {"pg_subscription_rel", 6102, "srsubid:oid srrelid:oid srsubstate:char srsublsn"},
     {"pg_tables", 12033,
      "schemaname tablename tableowner tablespace hasindexes:bool hasrules:bool hastriggers:bool "
      "rowsecurity:bool"},
-    {"pg_tablespace", 1213,
-     "oid:oid spcname spcowner:oid spcacl:_text spcoptions:_text"},
-    {"pg_transform", 3576,
-     "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
+    {"pg_tablespace", 1213, "oid:oid spcname spcowner:oid spcacl:_text spcoptions:_text"},
+    {"pg_transform", 3576, "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
     {"pg_trigger", 2620,
      "oid:oid tgrelid:oid tgparentid:oid tgname tgfoid:oid tgtype:int2 tgenabled:char tgisinternal:bool "
      "tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool tginitdeferred:bool "
      "tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual tgoldtable tgnewtable"},
-    {"pg_ts_config", 3602,
-     "oid:oid cfgname cfgnamespace:oid cfgowner:oid cfgparser:oid"},
-    {"pg_ts_dict", 3600,
-     "oid:oid dictname dictnamespace:oid dictowner:oid dicttemplate:oid dictinitoption"},
+    {"pg_ts_config", 3602, "oid:oid cfgname cfgnamespace:oid cfgowner:oid cfgparser:oid"},
+    {"pg_ts_dict", 3600, "oid:oid dictname dictnamespace:oid dictowner:oid dicttemplate:oid dictinitoption"},
     {"pg_ts_parser", 3601,
      "oid:oid prsname prsnamespace:oid prsstart:regproc prstoken:regproc prsend:regproc "
      "prsheadline:regproc prslextype:regproc"},
-    {"pg_ts_template", 3764,
-     "oid:oid tmplname tmplnamespace:oid tmplinit:regproc tmpllexize:regproc"},
+    {"pg_ts_template", 3764, "oid:oid tmplname tmplnamespace:oid tmplinit:regproc tmpllexize:regproc"},
     {"pg_type", 1247,
      "oid:oid typname typnamespace:oid typowner:oid typlen:int2 typbyval:bool typtype:char "
      "typcategory:char typispreferred:bool typisdefined:bool typdelim:char typrelid:oid "
@@ -187,10 +161,8 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_user", 12014,
      "usename usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool passwd "
      "valuntil:timestamptz useconfig:_text"},
-    {"pg_user_mapping", 1418,
-     "oid:oid umuser:oid umserver:oid umoptions:_text"},
-    {"pg_views", 12028,
-     "schemaname viewname viewowner definition"},
+    {"pg_user_mapping", 1418, "oid:oid umuser:oid umserver:oid umoptions:_text"},
+    {"pg_views", 12028, "schemaname viewname viewowner definition"},
     {"information_schema.check_constraints", 13260,
      "constraint_catalog constraint_schema constraint_name check_clause"},
     {"information_schema.columns", 13295,

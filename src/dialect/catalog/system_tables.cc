@@ -22,7 +22,8 @@ Type find_internal_type(std::string_view name) {
 
 std::vector<SystemTable> make_system_tables() {
   absl::flat_hash_map<std::string_view, RowSource> sources;
-  for (const RowSources& part : {list_relation_row_sources(), list_database_row_sources(), list_information_schema_row_sources()})
+  for (const RowSources& part :
+       {list_relation_row_sources(), list_database_row_sources(), list_information_schema_row_sources()})
     sources.insert(part.begin(), part.end());
   std::vector<SystemTable> tables;
   for (const auto& [name, oid, columns] : get_system_table_declarations()) {
@@ -41,9 +42,10 @@ std::vector<SystemTable> make_system_tables() {
 
 const std::string* CatalogContext::find_setting(std::string_view name) const {
   if (settings.empty()) {
-    throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
-                             .message = "a view, a default, a trigger or a procedure cannot read the session's settings",
-                             .hint = "Read them in the statement, and pass them as arguments."});
+    throw SqlException(
+        Error{.sqlstate = sqlstate::kFeatureNotSupported,
+              .message = "a view, a default, a trigger or a procedure cannot read the session's settings",
+              .hint = "Read them in the statement, and pass them as arguments."});
   }
   const SessionSetting* setting = find_by_name(settings, name);
   return setting != nullptr ? &setting->value : nullptr;
@@ -60,7 +62,8 @@ std::span<const SystemTable> get_system_tables() {
 
 const SystemTable* find_system_table(std::string_view schema_name, std::string_view name) {
   const bool is_catalog = schema_name.empty() || schema_name == "pg_catalog";
-  if (is_catalog ? !equals_ignoring_case(name.substr(0, 3), "pg_") : schema_name != "information_schema") return nullptr;
+  if (is_catalog ? !equals_ignoring_case(name.substr(0, 3), "pg_") : schema_name != "information_schema")
+    return nullptr;
   const std::span<const SystemTable> tables = get_system_tables();
   return find_by_name(tables, is_catalog ? std::string(name) : fmt::format("{}.{}", schema_name, name));
 }
@@ -79,7 +82,8 @@ SystemRows::SystemRows(const CatalogContext& context, const SystemTable& table) 
     column_indexes_[column.name] = default_row_.size();
     const Type type = column.type.type;
     Value& value = default_row_.emplace_back();
-    if (has_zeros && (is_integer_type(type) || is_object_name_type(type) || type == Type::kBoolean)) value = int64_t{0};
+    if (has_zeros && (is_integer_type(type) || is_object_name_type(type) || type == Type::kBoolean))
+      value = int64_t{0};
     if (has_zeros && type == Type::kSingleChar) value = "";
   }
   default_row_.back() = table.oid;

@@ -6,8 +6,8 @@
 
 namespace quorate::sql {
 
-// The virtual table that serves all of them. Its argument is an index in get_system_tables, and its columns are
-// c0, c1 and so on.
+// The virtual table that serves all of them. Its argument is an index in get_system_tables, and its columns
+// are c0, c1 and so on.
 inline constexpr const char* kSystemRowsModule = "quorate_system_rows";
 inline constexpr size_t kMaxSystemColumnCount = 48;
 
@@ -41,7 +41,7 @@ using RowSource = void (*)(const CatalogContext& context, SystemRows& rows);
 struct SystemTable {
   std::string_view name;
   int64_t oid = 0;
-  Table table;                    // Its last column is the hidden tableoid.
+  Table table;                   // Its last column is the hidden tableoid.
   RowSource add_rows = nullptr;  // Null for a feature that Quorate lacks, such as pg_inherits.
 };
 
@@ -56,7 +56,8 @@ struct SystemField {
   template <std::integral Integer>
   SystemField(std::string_view name, Integer integer) : column(name), value(static_cast<int64_t>(integer)) {}
   // The character 0 is the empty text.
-  SystemField(std::string_view name, char character) : column(name), value(std::string(character != 0 ? 1 : 0, character)) {}
+  SystemField(std::string_view name, char character)
+      : column(name), value(std::string(character != 0 ? 1 : 0, character)) {}
   SystemField(std::string_view name, const char* text) : column(name), value(std::string(text)) {}
   SystemField(std::string_view name, const std::string& text) : column(name), value(text) {}
   SystemField(std::string_view name, std::string_view text) : column(name), value(std::string(text)) {}

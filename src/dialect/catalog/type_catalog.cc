@@ -68,7 +68,8 @@ int64_t get_input_function_oid(Type type) {
 }
 
 int64_t get_operator_class_oid(Type type) {
-  return kOperatorClassBase + (is_enum_type(type) ? 0 : get_type_oid(type == Type::kVarchar ? Type::kText : type));
+  return kOperatorClassBase +
+         (is_enum_type(type) ? 0 : get_type_oid(type == Type::kVarchar ? Type::kText : type));
 }
 
 int64_t get_operator_class_oid(Type type, std::string_view name) {

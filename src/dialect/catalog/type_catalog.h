@@ -26,7 +26,9 @@ int64_t get_operator_class_oid(Type type);
 // The OID of text_pattern_ops and the like, or else that of the default class of `type`.
 int64_t get_operator_class_oid(Type type, std::string_view name);
 inline constexpr std::array<std::pair<std::string_view, Type>, 3> kPatternOperatorClasses = {
-    {{"text_pattern_ops", Type::kText}, {"varchar_pattern_ops", Type::kText}, {"bpchar_pattern_ops", Type::kChar}}};
+    {{"text_pattern_ops", Type::kText},
+     {"varchar_pattern_ops", Type::kText},
+     {"bpchar_pattern_ops", Type::kChar}}};
 
 int64_t get_collation_oid(const CatalogColumn& column);
 

@@ -1,8 +1,8 @@
+#include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/jsonb.h"
 #include "dialect/types/record.h"
-#include "base/sqlstate.h"
 
 namespace quorate::sql {
 namespace {
@@ -38,9 +38,11 @@ Value get_integer_field(Arguments arguments) {
   for (RecordField& field : parse_record(get_text_argument(arguments[0]))) {
     if (field.name != get_text_argument(arguments[1])) continue;
     if (is_integer_type(field.type)) return std::move(field.value);
-    throw SqlException(sqlstate::kFeatureNotSupported, "selecting a record's field that is not an integer is not supported");
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "selecting a record's field that is not an integer is not supported");
   }
-  throw SqlException(sqlstate::kUndefinedColumn, "the record has no field " + get_text_argument(arguments[1]));
+  throw SqlException(sqlstate::kUndefinedColumn,
+                     "the record has no field " + get_text_argument(arguments[1]));
 }
 
 constexpr auto kFunctions = std::to_array<ScalarFunction>({

@@ -1,5 +1,6 @@
 #include "dialect/functions/row_functions.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -8,10 +9,9 @@
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
+#include "dialect/syntax/identifiers.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
-#include <absl/strings/str_split.h>
-#include "dialect/syntax/identifiers.h"
 
 namespace quorate::sql {
 namespace {

@@ -18,12 +18,15 @@ bool Coercer::convert_catalog_value(Expression& expression, Type target) {
                fmt::format(", {})", get_type_oid(name_type)), {{result}});
   };
   // A parameter is bound as the client's text, whatever its type.
-  const bool is_unchecked = expression.parameter_number != 0 || expression.type.is_untyped() || is_text_type(source);
+  const bool is_unchecked =
+      expression.parameter_number != 0 || expression.type.is_untyped() || is_text_type(source);
 
   if (is_object_name_type(source)) {
     if (is_unchecked) call_function("name_to_oid", source, source);
     if (is_text_type(target)) call_function("oid_to_name", source, Type::kText);
-    expression.type.declared = {is_text_type(target) ? Type::kText : is_object_name_type(target) ? target : Type::kOid};
+    expression.type.declared = {is_text_type(target)          ? Type::kText
+                                : is_object_name_type(target) ? target
+                                                              : Type::kOid};
     return is_object_name_type(target);
   }
   if (is_object_name_type(target)) {
@@ -31,14 +34,16 @@ bool Coercer::convert_catalog_value(Expression& expression, Type target) {
   } else if (!is_enum_type(target)) {
     expression.type.declared = {Type::kText};
     return false;
-  } else if (const auto* label = expression.constant ? std::get_if<std::string>(&*expression.constant) : nullptr) {
+  } else if (const auto* label =
+                 expression.constant ? std::get_if<std::string>(&*expression.constant) : nullptr) {
     try {
       check_label(schema_, target, *label);
     } catch (const SqlException& exception) {
       cursor_.throw_error(expression.range.begin, exception.get_error());
     }
   } else if (is_unchecked && expression.constant != Value()) {
-    wrap_value(expression, fmt::format("{}(", kLabelCheckFunction), fmt::format(", '{}')", format_enum_name(target)), {{target}});
+    wrap_value(expression, fmt::format("{}(", kLabelCheckFunction),
+               fmt::format(", '{}')", format_enum_name(target)), {{target}});
   }
   expression.type.declared = {target};
   expression.is_flexible = false;

@@ -17,7 +17,8 @@ inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
-  Coercer(const TokenCursor& cursor, Rewriter& rewriter, Schema& schema, ParameterTypes& parameters, Typing typing)
+  Coercer(const TokenCursor& cursor, Rewriter& rewriter, Schema& schema, ParameterTypes& parameters,
+          Typing typing)
       : cursor_(cursor), rewriter_(rewriter), schema_(schema), parameters_(parameters), typing_(typing) {}
 
   // Whether the statement defines an object, whose translation other sessions will run.

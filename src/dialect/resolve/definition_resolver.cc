@@ -2,12 +2,12 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/object_names.h"
+#include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
-#include "dialect/catalog/object_names.h"
 #include "dialect/syntax/statement_parsers.h"
-#include "dialect/functions/text.h"
 
 namespace quorate::sql {
 
@@ -20,7 +20,8 @@ void Resolver::translate_definition() {
   } else if (cursor_.accept_sequence({"CREATE", "INDEX"}) ||
              cursor_.accept_sequence({"CREATE", "UNIQUE", "INDEX"})) {
     translate_create_index();
-  } else if (cursor_.accept_sequence({"CREATE", "VIEW"}) || cursor_.accept_sequence({"CREATE", "OR", "REPLACE", "VIEW"})) {
+  } else if (cursor_.accept_sequence({"CREATE", "VIEW"}) ||
+             cursor_.accept_sequence({"CREATE", "OR", "REPLACE", "VIEW"})) {
     rewriter_.erase_range({1, cursor_.get_index() - 1});
     is_stored_ = true;
     translate_create_view();
@@ -34,9 +35,11 @@ TableReference Resolver::parse_new_name() {
   context_.is_conditional = cursor_.accept_sequence({"IF", "NOT", "EXISTS"});
   TableReference name = parser_.parse_table_name();
   if (name.schema == "pg_catalog" || name.schema == "information_schema")
-    cursor_.throw_error(name.name_range.begin, sqlstate::kInsufficientPrivilege, "permission denied for schema " + name.schema);
+    cursor_.throw_error(name.name_range.begin, sqlstate::kInsufficientPrivilege,
+                        "permission denied for schema " + name.schema);
   if (has_current_rules())
-    check_new_name(context_.schema, {name.schema_prefix_size == 0 ? std::string(kPublicSchema) : name.schema, name.get_visible_name()});
+    check_new_name(context_.schema, {name.schema_prefix_size == 0 ? std::string(kPublicSchema) : name.schema,
+                                     name.get_visible_name()});
   check_name_unreserved(name.name);
   context_.created_name = name.name;
   return name;
@@ -65,7 +68,8 @@ void Resolver::translate_create_index() {
   const TableReference name = cursor_.peek_token().is("ON") ? TableReference() : parse_new_name();
   const uint32_t on_index = cursor_.get_index();
   cursor_.expect_token("ON");
-  if (!cursor_.peek_token(1).is_any({"(", "USING"}) && cursor_.accept_token("ONLY")) rewriter_.replace_token(on_index + 1, "");
+  if (!cursor_.peek_token(1).is_any({"(", "USING"}) && cursor_.accept_token("ONLY"))
+    rewriter_.replace_token(on_index + 1, "");
   const TableReference table = parser_.parse_table_name();
   const Scope scope{.sources = {get_source(table)}};
   if (cursor_.accept_token("USING")) {
@@ -97,8 +101,10 @@ void Resolver::translate_create_index() {
     rewriter_.replace_token(on_index, quote_identifier(context_.created_name) + " ON");
   } else if (has_current_rules()) {
     // An index is in its table's schema.
-    context_.created_name = split_stored_name(context_.schema, table.name).get_sibling_name(name.get_visible_name());
-    if (context_.created_name != name.name) rewriter_.replace_range(name.name_range, quote_identifier(context_.created_name));
+    context_.created_name =
+        split_stored_name(context_.schema, table.name).get_sibling_name(name.get_visible_name());
+    if (context_.created_name != name.name)
+      rewriter_.replace_range(name.name_range, quote_identifier(context_.created_name));
   }
 }
 
@@ -110,7 +116,8 @@ std::vector<Expression> Resolver::parse_index_keys() {
     // Every operator class of a B-tree gives the same equality, and texts have only the order of their bytes.
     const uint32_t class_begin = cursor_.get_index();
     cursor_.accept_sequence({"pg_catalog", "."});
-    if (cursor_.peek_token().is_identifier() && fold_identifier(cursor_.peek_token()).ends_with("_ops")) cursor_.read_token();
+    if (cursor_.peek_token().is_identifier() && fold_identifier(cursor_.peek_token()).ends_with("_ops"))
+      cursor_.read_token();
     rewriter_.erase_range(cursor_.get_range_from(class_begin));
     cursor_.accept_any({"ASC", "DESC"});
     // SQLite's indexes have one order of NULLs, and no result depends on it.
@@ -123,17 +130,21 @@ std::vector<Expression> Resolver::parse_index_keys() {
 
 void Resolver::erase_index_options(const Source& table) {
   const uint32_t begin = cursor_.get_index();
-  for (const std::string& name : cursor_.accept_token("INCLUDE") ? cursor_.read_name_list() : std::vector<std::string>()) {
+  for (const std::string& name :
+       cursor_.accept_token("INCLUDE") ? cursor_.read_name_list() : std::vector<std::string>()) {
     if (find_by_name(table.columns, name) == nullptr)
-      cursor_.throw_error(begin, sqlstate::kUndefinedColumn, fmt::format("column {} does not exist", quote_for_message(name)));
+      cursor_.throw_error(begin, sqlstate::kUndefinedColumn,
+                          fmt::format("column {} does not exist", quote_for_message(name)));
   }
-  if (cursor_.accept_sequence({"NULLS", "NOT"})) cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
+  if (cursor_.accept_sequence({"NULLS", "NOT"}))
+    cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
   cursor_.accept_sequence({"NULLS", "DISTINCT"});
   skip_storage_parameters(cursor_);
   rewriter_.erase_range(cursor_.get_range_from(begin));
 }
 
-std::string Resolver::generate_index_name(const std::string& table, std::span<const Expression> keys, const Scope& scope) {
+std::string Resolver::generate_index_name(const std::string& table, std::span<const Expression> keys,
+                                          const Scope& scope) {
   std::vector<std::string> names;
   for (const Expression& key : keys) {
     std::string stem = get_column_name(key, scope);
@@ -142,7 +153,11 @@ std::string Resolver::generate_index_name(const std::string& table, std::span<co
     for (int number = 1; std::ranges::count(names, name) != 0; ++number) name = stem + std::to_string(number);
     names.push_back(std::move(name));
   }
-  return generate_relation_name(context_.schema, context_.schema.find_catalog_entry({ObjectKind::kTable}, table).value_or(CatalogEntry{.name = table}).name, names, "idx");
+  return generate_relation_name(context_.schema,
+                                context_.schema.find_catalog_entry({ObjectKind::kTable}, table)
+                                    .value_or(CatalogEntry{.name = table})
+                                    .name,
+                                names, "idx");
 }
 
 void Resolver::resolve_immutable(Expression& expression, const std::function<void()>& resolve) {

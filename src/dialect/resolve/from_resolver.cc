@@ -173,8 +173,10 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
     if (std::optional<ResolvedColumns> columns = find_common_table(table, scope)) return std::move(*columns);
   }
   if (const SystemTable* system_table = find_system_table(table.schema, table.name);
-      system_table != nullptr && (!table.schema.empty() || context_.schema.find_table(table.name) == nullptr)) {
-    if (is_stored_) cursor_.throw_unsupported(table.name_range.begin, "a catalog table in a view or a trigger");
+      system_table != nullptr &&
+      (!table.schema.empty() || context_.schema.find_table(table.name) == nullptr)) {
+    if (is_stored_)
+      cursor_.throw_unsupported(table.name_range.begin, "a catalog table in a view or a trigger");
     rewriter_.replace_range(table.name_range, fmt::format("({})", format_system_query(*system_table)));
     return get_columns(system_table->table);
   }

@@ -2,10 +2,10 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/object_names.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
-#include "dialect/catalog/object_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -59,7 +59,8 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
   for (const Source& source : scope.sources) {
     if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
     // SQLite does not know that a column of a system table is hidden.
-    const bool may_be_displaced = has_lowered_source || (qualifies_all_names() && outputs.size() != first_index) ||
+    const bool may_be_displaced = has_lowered_source ||
+                                  (qualifies_all_names() && outputs.size() != first_index) ||
                                   (!source.columns.empty() && source.columns.back().is_hidden);
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
@@ -153,7 +154,9 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
 std::string Resolver::get_column_name(const Expression& expression, const Scope& scope) const {
   if (std::string name = find_own_name(expression, scope); !name.empty()) return name;
   const ExpressionKind kind = skip_parentheses(expression).kind;
-  if (const EnumType* type = kind == ExpressionKind::kCast && is_enum_type(expression.get_type()) ? context_.schema.find_enum(expression.get_type()) : nullptr)
+  if (const EnumType* type = kind == ExpressionKind::kCast && is_enum_type(expression.get_type())
+                                 ? context_.schema.find_enum(expression.get_type())
+                                 : nullptr)
     return split_stored_name(context_.schema, type->name).name;
   if (kind == ExpressionKind::kCast) return get_internal_name(expression.type.declared);
   return std::string(kind == ExpressionKind::kSearchedCase || kind == ExpressionKind::kSimpleCase

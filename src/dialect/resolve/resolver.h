@@ -337,7 +337,8 @@ class Resolver {
   void translate_create_index();
   std::vector<Expression> parse_index_keys();
   void erase_index_options(const Source& table);
-  std::string generate_index_name(const std::string& table, std::span<const Expression> keys, const Scope& scope);
+  std::string generate_index_name(const std::string& table, std::span<const Expression> keys,
+                                  const Scope& scope);
   // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.
   void resolve_immutable(Expression& expression, const std::function<void()>& resolve);
   void translate_create_view();
@@ -350,7 +351,8 @@ class Resolver {
   void translate_columns(TableDefinition& table, Source source);
   void declare_postgres_type(const TableDefinition& table, ColumnDefinition& column);
   void avoid_numeric_affinity(ColumnDefinition& column);
-  void translate_column_type(const std::string& table, const ColumnDefinition& column, bool is_in_primary_key);
+  void translate_column_type(const std::string& table, const ColumnDefinition& column,
+                             bool is_in_primary_key);
   void translate_default(ColumnDefinition& column);
 
   ResolverContext& context_;

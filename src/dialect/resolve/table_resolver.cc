@@ -3,18 +3,18 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/enums.h"
 #include "dialect/catalog/key_ranks.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/stored_columns.h"
+#include "dialect/functions/collations.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/table_checks.h"
+#include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
-#include "dialect/catalog/enums.h"
-#include "dialect/functions/collations.h"
-#include "dialect/syntax/statement_parsers.h"
 
 namespace quorate::sql {
 namespace {
@@ -54,7 +54,8 @@ bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, con
   const bool is_integer =
       equals_ignoring_case(unquote_token(cursor.get_token(column.type_range.begin)), "INTEGER");
   const bool is_bigint = column.type.type == Type::kInt8 && !column.type.resolves_as_int4;
-  if (!(is_integer || is_bigint) || !is_integer_type(column.type.type) || cursor.get_token(0).is("ALTER") || key == table.constraints.end() || key->columns.size() != 1 ||
+  if (!(is_integer || is_bigint) || !is_integer_type(column.type.type) || cursor.get_token(0).is("ALTER") ||
+      key == table.constraints.end() || key->columns.size() != 1 ||
       !equals_ignoring_case(key->columns.front(), column.name) || cursor.peek_token().is("WITHOUT") ||
       uses_key_default(cursor, column) || declares_sequence(cursor, column) || column.generated_value ||
       (!key->is_table_constraint && cursor.get_token(key->range.end).is("DESC")))
@@ -78,7 +79,8 @@ std::string format_stored_type(const DeclaredType& type) {
       return std::string(kStoredIntervalType);
     case Type::kTimestamp:
     case Type::kTimestampTz:
-      return fmt::format("TIMESTAMP{}{}", type.type == Type::kTimestampTz ? "TZ" : "", type.scale < 0 ? "" : fmt::format("({})", type.scale));
+      return fmt::format("TIMESTAMP{}{}", type.type == Type::kTimestampTz ? "TZ" : "",
+                         type.scale < 0 ? "" : fmt::format("({})", type.scale));
     case Type::kInt4:
       return "INT4";
     case Type::kFloat4:
@@ -102,8 +104,8 @@ void check_type_words(const TokenCursor& cursor, TokenRange type_range) {
     const Token& word = cursor.get_token(index);
     if (!word.is_identifier() || parse_declared_type(word.text).type != Type::kUnknown ||
         word.is_any({"BIG", "SIGNED", "UNSIGNED", "VARYING", "PRECISION", "LARGE", "OBJECT", "WITH",
-                     "WITHOUT", "TIME", "ZONE", "ARRAY"}) || cursor.get_token(type_range.begin).is("INTERVAL") ||
-        cursor.get_token(index - 1).is(".")) {
+                     "WITHOUT", "TIME", "ZONE", "ARRAY"}) ||
+        cursor.get_token(type_range.begin).is("INTERVAL") || cursor.get_token(index - 1).is(".")) {
       continue;
     }
     cursor.throw_error(
@@ -156,7 +158,8 @@ std::string extract_keys(const TokenCursor& cursor, Rewriter& rewriter, const Ta
         cursor.get_token(end).is_any({"ON", "INITIALLY", "ASC", "DESC", "AUTOINCREMENT"}))
       continue;
     rewriter.erase_range({begin, end});
-    text += fmt::format(",{} {} ({})", is_named ? " CONSTRAINT " + format_name(begin + 1) : "", is_primary ? "PRIMARY KEY" : "UNIQUE",
+    text += fmt::format(",{} {} ({})", is_named ? " CONSTRAINT " + format_name(begin + 1) : "",
+                        is_primary ? "PRIMARY KEY" : "UNIQUE",
                         format_name(table.columns.front().type_range.begin - 1));
   }
   return text;
@@ -202,7 +205,8 @@ void Resolver::translate_create_table() {
   if (cursor_.accept_token("AS")) return translate_create_table_as(name.name);
   TableDefinition table = parser_.parse_table_definition();
   rewriter_.erase_range(skip_storage_parameters(cursor_));
-  if (cursor_.peek_token().is_any({"PARTITION", "INHERITS"})) cursor_.throw_unsupported(cursor_.get_index(), "partitioning or inheritance");
+  if (cursor_.peek_token().is_any({"PARTITION", "INHERITS"}))
+    cursor_.throw_unsupported(cursor_.get_index(), "partitioning or inheritance");
   translate_columns(table, {name.name});
 }
 
@@ -243,7 +247,8 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
                        fmt::format(") SELECT {} FROM {}", fmt::join(values, ", "), kSourceTableName));
 }
 
-// The executor splits a client's ALTER TABLE into actions, and generates a statement for each that needs SQLite.
+// The executor splits a client's ALTER TABLE into actions, and generates a statement for each that needs
+// SQLite.
 void Resolver::translate_alter_table() {
   const TableReference name = parser_.parse_table_name();
   if (cursor_.accept_sequence({"RENAME", "TO"})) return check_name_unreserved(cursor_.read_name());
@@ -257,11 +262,13 @@ void Resolver::translate_alter_table() {
   if (table.columns.empty()) return;
   if (is_in_primary_key(table, table.columns.front())) {
     if (std::ranges::any_of(existing_table.columns, &TableColumn::is_key)) {
-      throw SqlException(sqlstate::kInvalidTableDefinition,
-                         fmt::format("multiple primary keys for table {} are not allowed", quote_for_message(name.name)));
+      throw SqlException(
+          sqlstate::kInvalidTableDefinition,
+          fmt::format("multiple primary keys for table {} are not allowed", quote_for_message(name.name)));
     }
     // Its INTEGER would become the rowid.
-    if (existing_table.is_strict) cursor_.throw_unsupported(0, "adding a primary key column to a STRICT table");
+    if (existing_table.is_strict)
+      cursor_.throw_unsupported(0, "adding a primary key column to a STRICT table");
   }
   context_.added_constraints = extract_keys(cursor_, rewriter_, table);
 }
@@ -313,14 +320,17 @@ void Resolver::declare_postgres_type(const TableDefinition& table, ColumnDefinit
   const DeclaredType stored_type = column.type;
   const DeclaredType& type = column.type = cursor_.get_written_type(range);
   const Type element_type = get_element_type(type.type);
-  if (type.type == Type::kRecord || element_type == Type::kRecord || is_vector_type(type.type) || is_object_name_type(type.type) ||
+  if (type.type == Type::kRecord || element_type == Type::kRecord || is_vector_type(type.type) ||
+      is_object_name_type(type.type) ||
       ((type.type == Type::kInterval || element_type == Type::kInterval) && contains_character(name, '(')))
     cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(name));
   if (is_rowid_alias(cursor_, table, column)) {
     rewriter_.replace_range(range, format_rowid_type(type.type));
   } else if (type.type == Type::kInterval || element_type != Type::kUnknown) {
-    rewriter_.replace_range(range, fmt::format("{} COLLATE {}", format_stored_type(type), find_collation({type})->name));
-  } else if (type != stored_type || is_float_type(type.type) || Token{.text = name}.is("NAME") || contains_character(name, '.')) {
+    rewriter_.replace_range(
+        range, fmt::format("{} COLLATE {}", format_stored_type(type), find_collation({type})->name));
+  } else if (type != stored_type || is_float_type(type.type) || Token{.text = name}.is("NAME") ||
+             contains_character(name, '.')) {
     rewriter_.replace_range(range, format_stored_type(type));
   }
 }
@@ -347,7 +357,8 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
     if (!is_strict_table) rewriter_.replace_range(range, format_stored_type(column.type));
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
-  } else if (column.type.type == Type::kUnknown || is_enum_type(column.type.type) || first_word.is_any({"CITEXT", "INTERVAL", "MONEY"}) ||
+  } else if (column.type.type == Type::kUnknown || is_enum_type(column.type.type) ||
+             first_word.is_any({"CITEXT", "INTERVAL", "MONEY"}) ||
              cursor_.get_token(range.end - 1).is_any({"ARRAY", "]"})) {
     cursor_.throw_unsupported(
         range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)),
@@ -372,7 +383,8 @@ void Resolver::translate_column_type(const std::string& table, const ColumnDefin
   if (type.type == Type::kJsonb &&
       (!cursor_.get_token(range.end - 1).is("TEXT") || context_.typing != Typing::kStrict))
     rewriter_.replace_range(range, "JSONB TEXT COLLATE quorate_jsonb");
-  if (is_datetime_type(type.type) && type.scale >= 0) rewriter_.replace_range(range, format_stored_type(type));
+  if (is_datetime_type(type.type) && type.scale >= 0)
+    rewriter_.replace_range(range, format_stored_type(type));
   const bool has_sequence = declares_sequence(cursor_, column);
   std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
   // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
@@ -389,7 +401,8 @@ void Resolver::translate_column_type(const std::string& table, const ColumnDefin
           range, first_word.is_any({"BIGSERIAL", "SERIAL8", "BIGINT", "INT8"}) ? "BIGINT" : "INT");
     rewriter_.erase_range(column.identity_range);
     ColumnSequence sequence = make_column_sequence(context_.schema, table, column.name);
-    sequence.is_always = !column.identity_range.is_empty() && cursor_.get_token(column.identity_range.begin + 1).is("ALWAYS");
+    sequence.is_always =
+        !column.identity_range.is_empty() && cursor_.get_token(column.identity_range.begin + 1).is("ALWAYS");
     constraints += " DEFAULT " + format_sequence_call(sequence, type.type);
   }
   rewriter_.wrap_range({range.begin - 1, range.end}, "", std::move(constraints));

@@ -3,8 +3,8 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/object_names.h"
-#include "dialect/catalog/stored_table.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/stored_table.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
@@ -21,7 +21,8 @@ void check_identity_values(std::span<const TableColumn> targets, std::span<const
     if (targets[index].default_expression.empty() ||
         (index < values.size() && values[index].kind == ExpressionKind::kDefault))
       continue;
-    if (const auto sequence = find_column_sequence("", "", targets[index].default_expression); sequence && sequence->is_always) {
+    if (const auto sequence = find_column_sequence("", "", targets[index].default_expression);
+        sequence && sequence->is_always) {
       throw SqlException(Error{.sqlstate = sqlstate::kGeneratedAlways,
                                .message = fmt::format("column {} is GENERATED ALWAYS, and takes only DEFAULT",
                                                       quote_for_message(targets[index].name)),
@@ -215,7 +216,8 @@ void Resolver::resolve_conflict_targets(const Write& write, const Table& table) 
   if (write.constraint_targets.empty() || !context_.schema.is_checked_by_sqlite()) return;
   StoredTable definition;
   for (const SchemaObject& object : context_.schema.list_objects()) {
-    if (object.type == "table" && equals_ignoring_case(object.name, table.name)) definition = parse_stored_table(object.sql);
+    if (object.type == "table" && equals_ignoring_case(object.name, table.name))
+      definition = parse_stored_table(object.sql);
   }
   name_constraints(definition, split_stored_name(context_.schema, definition.name).name);
   std::vector<StoredConstraint>& keys = definition.constraints;

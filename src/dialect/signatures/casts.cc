@@ -43,7 +43,8 @@ bool has_cast(Type source, Type target, CastContext context) {
   if (is_text_type(target)) return is_text_type(source) || source == kSingleChar || context >= kAssignment;
   if (is_text_type(source) && target == kSingleChar) return context >= kAssignment;
   if (is_text_type(source)) return context == kExplicit || target == kRegClass;
-  if (is_object_name_type(target)) return is_integer_type(source) || (source == kRegProc && target == kRegProcedure);
+  if (is_object_name_type(target))
+    return is_integer_type(source) || (source == kRegProc && target == kRegProcedure);
   if (is_object_name_type(source)) return has_cast(kOid, target, context);
   if (get_element_type(source) != kUnknown && get_element_type(target) != kUnknown)
     return has_cast(get_element_type(source), get_element_type(target), context);

@@ -29,9 +29,16 @@ std::vector<Signature> list_general_signatures() {
       {"current_user session_user", {}, kText, "current_user()"},
       {"current_schema", {}, kText, "('public')"},
       {"version", {}, kText, "('PostgreSQL 15.0 (Quorate)')"},
-      {"?element", {kInt8, kInt4}, kRecord, "quorate_record('x', 20, {0}, 'n', 23, {1})"},  // Of _pg_expandarray.
+      {"?element",
+       {kInt8, kInt4},
+       kRecord,
+       "quorate_record('x', 20, {0}, 'n', 23, {1})"},  // Of _pg_expandarray.
       {"?field", {kRecord, kText}, kInt8, "quorate_integer_field"},
-      {.names = "pg_get_keywords", .result = kText, .sql = "keywords", .traits = kReturnsRows, .columns = {{"word", kText}}},
+      {.names = "pg_get_keywords",
+       .result = kText,
+       .sql = "keywords",
+       .traits = kReturnsRows,
+       .columns = {{"word", kText}}},
 
       {"nextval", {kText}, kInt8},
       {"setval", {kText, kInt8}, kInt8},

@@ -93,9 +93,10 @@ std::optional<std::vector<Type>> assume_uniform_type(ArgumentTypes arguments) {
 }  // namespace
 
 const Signatures& find_signatures(const std::string& name) {
-  static const std::array kTables = {
-      list_number_signatures(),   list_aggregate_signatures(), list_text_signatures(), list_json_signatures(),
-      list_datetime_signatures(), list_general_signatures(),   list_array_signatures(), list_catalog_signatures()};
+  static const std::array kTables = {list_number_signatures(),   list_aggregate_signatures(),
+                                     list_text_signatures(),     list_json_signatures(),
+                                     list_datetime_signatures(), list_general_signatures(),
+                                     list_array_signatures(),    list_catalog_signatures()};
   static const auto kOverloads = [] {
     absl::flat_hash_map<std::string, Signatures> overloads;
     for (const std::vector<Signature>& table : kTables) {

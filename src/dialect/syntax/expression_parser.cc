@@ -164,9 +164,11 @@ void Parser::parse_primary(Expression& expression) {
     cursor_.read_token();
   } else if (token.is("(")) {
     parse_parenthesized(expression);
-    if (const std::string_view record = cursor_.get_text(cursor_.get_range_from(expression.range.begin)); cursor_.accept_token(".")) {
+    if (const std::string_view record = cursor_.get_text(cursor_.get_range_from(expression.range.begin));
+        cursor_.accept_token(".")) {
       refuse_keywords({"*"});
-      add_lowering(expression.range.begin, fmt::format(R"("?field"({}, {}))", record, quote_literal(cursor_.read_name())));
+      add_lowering(expression.range.begin,
+                   fmt::format(R"("?field"({}, {}))", record, quote_literal(cursor_.read_name())));
     }
   } else if (token.is("?")) {
     cursor_.throw_error(cursor_.get_index(), sqlstate::kSyntaxError,

@@ -175,9 +175,11 @@ TableReference Parser::parse_table_name() {
     table.schema = to_lower(table.name);
     const Token schema{.text = table.schema};
     if (schema.is_any({"public", "main"})) rewriter_.erase_range(cursor_.get_range_from(begin));
-    if (!schema.is_any({"public", "main", "pg_catalog", "information_schema"})) table.schema_prefix_size = table.name.size() + 1;
+    if (!schema.is_any({"public", "main", "pg_catalog", "information_schema"}))
+      table.schema_prefix_size = table.name.size() + 1;
     table.name = (table.name + ".").substr(0, table.schema_prefix_size) + cursor_.read_name();
-    if (table.schema_prefix_size != 0) rewriter_.replace_range(cursor_.get_range_from(begin), quote_identifier(table.name));
+    if (table.schema_prefix_size != 0)
+      rewriter_.replace_range(cursor_.get_range_from(begin), quote_identifier(table.name));
   }
   table.name_range = cursor_.get_range_from(begin);
   return table;

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 
-#include "dialect/syntax/statement.h"
 #include "dialect/syntax/parser.h"
+#include "dialect/syntax/statement.h"
 
 namespace quorate::sql {
 namespace {
@@ -32,9 +32,10 @@ std::string_view get_reserved_keywords() {
 
 std::string format_identifier(std::string_view name) {
   static const absl::flat_hash_set<std::string> kKeywordSet = absl::StrSplit(kKeywords, ' ');
-  const bool is_plain = !name.empty() && name.find_first_of("0123456789") != 0 &&
-                        name.find_first_not_of("abcdefghijklmnopqrstuvwxyz_0123456789") == std::string::npos &&
-                        !kKeywordSet.contains(std::string(name)) && !is_reserved_word({TokenKind::kWord, name});
+  const bool is_plain =
+      !name.empty() && name.find_first_of("0123456789") != 0 &&
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz_0123456789") == std::string::npos &&
+      !kKeywordSet.contains(std::string(name)) && !is_reserved_word({TokenKind::kWord, name});
   return is_plain ? std::string(name) : quote_identifier(name);
 }
 

@@ -132,7 +132,8 @@ bool parse_procedure_statement(TokenCursor& cursor, ParsedStatement& statement) 
   } else {
     return false;
   }
-  if (cursor.peek_token(1).is(".") && !Token{.text = unquote_token(cursor.peek_token())}.is_any({"public", "main"}))
+  if (cursor.peek_token(1).is(".") &&
+      !Token{.text = unquote_token(cursor.peek_token())}.is_any({"public", "main"}))
     cursor.throw_unsupported(cursor.get_index(), "a procedure outside the schema public");
   procedure.name = to_lower(read_object_name(cursor));
   if (statement.kind == StatementKind::kCreateProcedure) {

@@ -138,7 +138,8 @@ bool Parser::parse_keyword_arguments(Expression& call) {
   if (name.is("_pg_expandarray")) {
     const std::string_view array = parse_source();
     cursor_.expect_token(")");
-    add_lowering(call.range.begin, fmt::format(R"("?element"(unnest({0}), generate_series(1, cardinality({0}))))", array));
+    add_lowering(call.range.begin,
+                 fmt::format(R"("?element"(unnest({0}), generate_series(1, cardinality({0}))))", array));
     return true;
   }
   if (!name.is_any({"POSITION", "SUBSTRING", "TRIM", "OVERLAY", "make_interval"})) return false;

@@ -62,14 +62,16 @@ bool may_read_settings(const TokenCursor& cursor) {
     if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
     if (equals_ignoring_case(name.text.substr(0, 3), "pg_")
             ? to_lower(name.text).find("_advisory_") == std::string::npos
-            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas", "regclass", "regtype", "format_type"}))
+            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas",
+                           "regclass", "regtype", "format_type"}))
       return true;
   }
   return false;
 }
 
 bool is_storage_parameter(const Token& name) {
-  return name.is_any({"fillfactor", "deduplicate_items", "parallel_workers", "toast", "toast_tuple_target"}) ||
+  return name.is_any(
+             {"fillfactor", "deduplicate_items", "parallel_workers", "toast", "toast_tuple_target"}) ||
          to_lower(name.text).starts_with("autovacuum_");
 }
 
@@ -232,7 +234,8 @@ std::string read_definition_verb(TokenCursor& cursor) {
   cursor.accept_any({"UNIQUE", "VIRTUAL"});
   if (cursor.peek_token().kind != TokenKind::kWord) cursor.throw_syntax_error();
   const Token& object = cursor.read_token();
-  if (replaces && !object.is("VIEW")) cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(object.text));
+  if (replaces && !object.is("VIEW"))
+    cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(object.text));
   std::string verb = to_upper(fmt::format("{} {}", action.text, object.text));
   if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE"}) &&
       (action.is("ALTER") || !object.is_any({"TRIGGER", "EXTENSION"})))
@@ -268,8 +271,8 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
-                    "DECLARE", "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE", "DECLARE",
+                    "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();
@@ -339,7 +342,8 @@ bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {
 std::string read_object_name(TokenCursor& cursor) {
   std::string name = cursor.read_name();
   if (!cursor.accept_token(".")) return name;
-  return Token{.text = name}.is_any({"public", "main"}) ? cursor.read_name() : name + "." + cursor.read_name();
+  return Token{.text = name}.is_any({"public", "main"}) ? cursor.read_name()
+                                                        : name + "." + cursor.read_name();
 }
 
 TokenRange skip_storage_parameters(TokenCursor& cursor) {

@@ -17,9 +17,9 @@ enum class StatementKind {
   kEmpty,
   // The executor runs these.
   kRead,
-  kWrite,            // INSERT, UPDATE, DELETE, TRUNCATE, or a SELECT that calls a job function that writes.
-  kDdl,              // Of objects other than procedures and users; also ANALYZE, SET CONSTRAINTS and the like.
-  kCall,             // ProcedureDetails: name
+  kWrite,  // INSERT, UPDATE, DELETE, TRUNCATE, or a SELECT that calls a job function that writes.
+  kDdl,    // Of objects other than procedures and users; also ANALYZE, SET CONSTRAINTS and the like.
+  kCall,   // ProcedureDetails: name
   kCreateProcedure,  // ProcedureDetails
   kDropProcedure,    // ProcedureDetails: name, if_exists
   kCreateUser,       // UserDetails
@@ -144,7 +144,7 @@ struct ParsedStatement {
   bool reads_activity = false;         // Of sessions and locks, as in pg_stat_activity.
   bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
   bool reads_assigned_column = false;  // As in SET total = total + 1.
-  bool reads_settings = false;  // Its text names a part of the catalog, or a function of the session.
+  bool reads_settings = false;         // Its text names a part of the catalog, or a function of the session.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

@@ -116,8 +116,8 @@ struct ResultItem {
 // An item of FROM, or the target of a statement: a name, a subquery or a join.
 struct TableReference {
   TokenRange name_range;
-  std::string schema;  // In lower case.
-  std::string name;    // The stored name, or that of a system table.
+  std::string schema;             // In lower case.
+  std::string name;               // The stored name, or that of a system table.
   size_t schema_prefix_size = 0;  // Of "schema." in `name`.
   std::unique_ptr<Query> query;
   std::unique_ptr<Join> join;

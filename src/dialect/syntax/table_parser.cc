@@ -132,8 +132,10 @@ bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* co
     constraint.kind =
         cursor_.read_token().is("UNIQUE") ? ConstraintKind::kUnique : ConstraintKind::kPrimaryKey;
     if (constraint.kind == ConstraintKind::kPrimaryKey) cursor_.expect_token("KEY");
-    if (cursor_.accept_sequence({"NULLS", "NOT"})) cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
-    if (cursor_.accept_sequence({"NULLS", "DISTINCT"})) rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
+    if (cursor_.accept_sequence({"NULLS", "NOT"}))
+      cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
+    if (cursor_.accept_sequence({"NULLS", "DISTINCT"}))
+      rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
     if (column == nullptr) constraint.columns = parse_key_columns();
     refuse_keywords({"INCLUDE"}, "Create a unique index instead.");
   } else if (cursor_.peek_token().is(column == nullptr ? "FOREIGN" : "REFERENCES")) {

@@ -122,12 +122,17 @@ DeclaredType TokenCursor::get_written_type(TokenRange range) const {
   }
   const std::string_view text = get_text(range);
   if (schema.empty() || schema == "pg_catalog") {
-    if (const DeclaredType type = parse_written_type(text, type_names_); type.type != Type::kUnknown && !is_enum_type(type.type)) return type;
+    if (const DeclaredType type = parse_written_type(text, type_names_);
+        type.type != Type::kUnknown && !is_enum_type(type.type))
+      return type;
   }
   const std::string name = fold_identifier(get_token(range.begin));
-  const Type type = enum_lookup_ ? enum_lookup_(schema.empty() || schema == "public" ? name : schema + "." + name) : Type::kUnknown;
+  const Type type = enum_lookup_
+                        ? enum_lookup_(schema.empty() || schema == "public" ? name : schema + "." + name)
+                        : Type::kUnknown;
   if (type == Type::kUnknown) throw_error(range.begin, make_unknown_type_error(text));
-  if (range.end != range.begin + 1) throw_unsupported(range.begin, "an array of an enum, or an enum with a modifier,");
+  if (range.end != range.begin + 1)
+    throw_unsupported(range.begin, "an array of an enum, or an enum with a modifier,");
   return {type};
 }
 
@@ -146,7 +151,8 @@ void TokenCursor::skip_type_suffixes() {
   if (peek_token().is("(")) skip_parentheses();
   if (!accept_sequence({"WITH", "TIME", "ZONE"})) accept_sequence({"WITHOUT", "TIME", "ZONE"});
   // PostgreSQL ignores the declared size and number of dimensions.
-  while (accept_sequence({"[", "]"}) || (peek_token(1).kind == TokenKind::kNumber && accept_sequence({"[", peek_token(1).text, "]"}))) {
+  while (accept_sequence({"[", "]"}) ||
+         (peek_token(1).kind == TokenKind::kNumber && accept_sequence({"[", peek_token(1).text, "]"}))) {
   }
 }
 

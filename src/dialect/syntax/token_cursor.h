@@ -1,11 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/limits.h"
 #include "dialect/syntax/tokenizer.h"
 #include "dialect/types/types.h"
-#include <functional>
 
 namespace quorate::sql {
 

@@ -338,7 +338,8 @@ void convert_value(Value& value, const DeclaredType& type) {
       return;
     default:
       // The translation looks a label or an object's name up.
-      if (is_enum_type(type.type) || is_object_name_type(type.type)) return convert_to_text(value, {Type::kText});
+      if (is_enum_type(type.type) || is_object_name_type(type.type))
+        return convert_to_text(value, {Type::kText});
       const Type element_type = get_element_type(type.type);
       if (element_type == Type::kUnknown) {
         throw SqlException(sqlstate::kUndefinedObject,

@@ -110,7 +110,9 @@ Type find_sqlite_type(std::string_view name) {
       {"interval", Type::kUnknown},
       {"point", Type::kUnknown}};
   if (const auto entry = kTypesByName.find(name); entry != kTypesByName.end()) return entry->second;
-  if (uint32_t oid = 0; name.starts_with(kEnumPrefix) && parse_number(split_once(name.substr(kEnumPrefix.size()), ' ').first, oid) && is_enum_type(Type{oid}))
+  if (uint32_t oid = 0; name.starts_with(kEnumPrefix) &&
+                        parse_number(split_once(name.substr(kEnumPrefix.size()), ' ').first, oid) &&
+                        is_enum_type(Type{oid}))
     return Type{oid};
   // SQLite's rules of affinity, in their order.
   const auto contains = [&](std::string_view part) { return name.find(part) != std::string_view::npos; };
@@ -294,7 +296,8 @@ Type get_type_from_oid(uint32_t oid) {
   if (oid == 0 || oid == kUnknownOid) return Type::kUnknown;
   if (oid == kNameOid) return Type::kText;
   const auto type = static_cast<Type>(oid);
-  if (find_properties(type) != nullptr || get_element_type(type) != Type::kUnknown || is_enum_type(type)) return type;
+  if (find_properties(type) != nullptr || get_element_type(type) != Type::kUnknown || is_enum_type(type))
+    return type;
   throw SqlException(sqlstate::kFeatureNotSupported,
                      fmt::format("the type with OID {} is not supported", oid));
 }

@@ -101,7 +101,8 @@ inline bool is_vector_type(Type type) {
 
 inline bool is_object_name_type(Type type) {
   using enum Type;
-  return type == kRegClass || type == kRegType || type == kRegProc || type == kRegProcedure || type == kRegNamespace || type == kRegRole;
+  return type == kRegClass || type == kRegType || type == kRegProc || type == kRegProcedure ||
+         type == kRegNamespace || type == kRegRole;
 }
 
 // Enums are the only types that users create. See catalog/enums.h.

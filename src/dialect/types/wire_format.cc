@@ -415,8 +415,10 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
       return append_storage_class(output, value);
     default:
       if (is_object_name_type(type)) {
-        throw SqlException(sqlstate::kFeatureNotSupported,
-                           fmt::format("the binary format of type {} is not supported: cast it to oid or text", format_type_name({type})));
+        throw SqlException(
+            sqlstate::kFeatureNotSupported,
+            fmt::format("the binary format of type {} is not supported: cast it to oid or text",
+                        format_type_name({type})));
       }
       const Type element_type = get_element_type(type);
       if (element_type == Type::kUnknown) return append_storage_class(output, value);

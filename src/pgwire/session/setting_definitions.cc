@@ -159,7 +159,8 @@ Text apply_bytea_output(SettingValues& /*values*/, std::string_view text) {
   return is_any_of(text, {"hex"}) ? Text("hex") : std::nullopt;
 }
 
-// An unqualified name is always in `public`. A path without any user schema is for qualified names, as in the output of pg_dump.
+// An unqualified name is always in `public`. A path without any user schema is for qualified names, as in the
+// output of pg_dump.
 Text apply_search_path(SettingValues& /*values*/, std::string_view text) {
   bool has_other_schema = false;
   for (const auto item : absl::StrSplit(std::string(text), ',')) {

@@ -127,7 +127,8 @@ TEST_P(DirectDifferentialTest, MatchesSqlite) {
   for (int index = 0; index < RandomWorkload::kTableCount; ++index)
     database_.run_all({fmt::format("DELETE FROM t{} WHERE j >= 0", index)});
   database_.run_all({"DELETE FROM log WHERE id > 0"});
-  EXPECT_NEAR(database_.used_page_count, empty_page_count, 3);  // ADD COLUMN may extend the schema and the catalog.
+  EXPECT_NEAR(database_.used_page_count, empty_page_count,
+              3);  // ADD COLUMN may extend the schema and the catalog.
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DirectDifferentialTest, testing::Range(0, get_schema_count()));

@@ -20,7 +20,8 @@ class SchemaWithProcedure final : public Schema {
     return equals_ignoring_case(name, procedure_.name) ? &procedure_ : schema_.find_procedure(name);
   }
   std::vector<SchemaObject> list_objects() override { return schema_.list_objects(); }
-  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds, const std::string& name) override {
+  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds,
+                                                 const std::string& name) override {
     return schema_.find_catalog_entry(kinds, name);
   }
   const EnumType* find_enum(Type type) override { return schema_.find_enum(type); }

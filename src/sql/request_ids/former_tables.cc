@@ -79,7 +79,8 @@ class FormerSchema final : public Schema {
     return context_.schema.find_procedure(name);
   }
   std::vector<SchemaObject> list_objects() override { return context_.schema.list_objects(); }
-  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds, const std::string& name) override {
+  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds,
+                                                 const std::string& name) override {
     return context_.schema.find_catalog_entry(kinds, name);
   }
   const EnumType* find_enum(Type type) override { return context_.schema.find_enum(type); }

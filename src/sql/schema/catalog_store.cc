@@ -5,10 +5,10 @@
 #include <boost/json/value_from.hpp>
 #include <boost/json/value_to.hpp>
 
+#include "base/sqlstate.h"
 #include "dialect/catalog/stored_columns.h"
 #include "sql/schema/schema_cache.h"
 #include "sqlite/authorizer.h"
-#include "base/sqlstate.h"
 
 namespace quorate::sql {
 namespace {
@@ -28,13 +28,21 @@ CatalogEntry decode_entry(const Row& row) {
           .number = std::get<int64_t>(row[4]),
           .source = get_text(row[5]),
           .comment = row[6] == Value() ? std::nullopt : std::optional(get_text(row[6])),
-          .properties = properties.empty() ? Properties() : boost::json::value_to<Properties>(boost::json::parse(properties))};
+          .properties = properties.empty()
+                            ? Properties()
+                            : boost::json::value_to<Properties>(boost::json::parse(properties))};
 }
 
 Row encode_entry(const CatalogEntry& entry) {
-  return {entry.parent_oid, entry.oid, std::string(1, static_cast<char>(entry.kind)), entry.name, entry.number, entry.source,
-          entry.comment ? Value(*entry.comment) : Value(),
-          entry.properties.empty() ? Value() : boost::json::serialize(boost::json::value_from(entry.properties))};
+  return {
+      entry.parent_oid,
+      entry.oid,
+      std::string(1, static_cast<char>(entry.kind)),
+      entry.name,
+      entry.number,
+      entry.source,
+      entry.comment ? Value(*entry.comment) : Value(),
+      entry.properties.empty() ? Value() : boost::json::serialize(boost::json::value_from(entry.properties))};
 }
 
 int64_t count_oids(const CatalogEntry& entry) {
@@ -78,7 +86,9 @@ class RelationMatcher {
   // Returns the `number` of the existing entry, if there is one.
   std::optional<int64_t> match_child(ObjectKind kind, const std::string& name) {
     const auto entry = std::ranges::find_if(unmatched_, [&](const CatalogEntry& candidate) {
-      return candidate.kind == kind && (kind == kKey || kind == kConstraint ? candidate.name == name : equals_ignoring_case(candidate.name, name));
+      return candidate.kind == kind &&
+             (kind == kKey || kind == kConstraint ? candidate.name == name
+                                                  : equals_ignoring_case(candidate.name, name));
     });
     if (entry == unmatched_.end()) {
       add_child(kind, name);
@@ -145,7 +155,8 @@ const Entries& CatalogStore::get_derived_entries() {
     if (!is_relation(object)) continue;
     CatalogEntry relation = make_relation_entry(object, next_oid++);
     Entries none;
-    for (CatalogEntry& entry : RelationMatcher(schema_, relation, none, next_oid).match_objects(objects_by_table[to_lower(object.name)])) {
+    for (CatalogEntry& entry : RelationMatcher(schema_, relation, none, next_oid)
+                                   .match_objects(objects_by_table[to_lower(object.name)])) {
       if (entry.kind == kColumn && relation.kind == kTable) entry.properties[property::kAdded];
       entries.push_back(std::move(entry));
     }
@@ -154,7 +165,8 @@ const Entries& CatalogStore::get_derived_entries() {
   for (const auto& [kind, table] : {std::pair(kProcedure, kProcedureTable), std::pair(kUser, kUserTable)}) {
     if (schema_.find_table(table) == nullptr) continue;
     for (const Row& row : connection_.run_query(fmt::format("SELECT name FROM {} ORDER BY name", table))) {
-      if (kind != kUser || get_text(row[0]) != kAdminUser) entries.push_back({next_oid++, kind, 0, get_text(row[0])});
+      if (kind != kUser || get_text(row[0]) != kAdminUser)
+        entries.push_back({next_oid++, kind, 0, get_text(row[0])});
     }
   }
   return derived_entries_.emplace(std::move(entries));
@@ -162,7 +174,8 @@ const Entries& CatalogStore::get_derived_entries() {
 
 Entries CatalogStore::select_entries(std::string_view condition, const Row& parameters) {
   Entries entries;
-  for (const Row& row : connection_.run_query(fmt::format("SELECT * FROM {} WHERE {}", kCatalogTable, condition), parameters))
+  for (const Row& row :
+       connection_.run_query(fmt::format("SELECT * FROM {} WHERE {}", kCatalogTable, condition), parameters))
     entries.push_back(decode_entry(row));
   return entries;
 }
@@ -183,21 +196,27 @@ Entries CatalogStore::list_children(int64_t parent_oid, std::optional<ObjectKind
   return entries;
 }
 
-std::optional<CatalogEntry> CatalogStore::find_entry(std::initializer_list<ObjectKind> kinds, const std::string& name) {
+std::optional<CatalogEntry> CatalogStore::find_entry(std::initializer_list<ObjectKind> kinds,
+                                                     const std::string& name) {
   const bool may_be_counter = kinds.size() == 1 && *kinds.begin() == kSequence && is_sequence_name(name);
   const auto is_match = [&](const CatalogEntry& entry) {
     return std::ranges::count(kinds, entry.kind) != 0 &&
-           (entry.kind == kUser ? entry.name == name : equals_ignoring_case(entry.name, name) || (may_be_counter && entry.source == name));
+           (entry.kind == kUser
+                ? entry.name == name
+                : equals_ignoring_case(entry.name, name) || (may_be_counter && entry.source == name));
   };
   // No earlier release has schemas, and deriving the entries asks for them.
   const bool is_derived = !has_table() && *kinds.begin() != kSchema;
-  const Entries selected = !has_table() ? Entries() : select_entries(may_be_counter ? "name = ?1 OR source = ?1" : "name = ?1", {name});
+  const Entries selected =
+      !has_table() ? Entries()
+                   : select_entries(may_be_counter ? "name = ?1 OR source = ?1" : "name = ?1", {name});
   const Entries& candidates = is_derived ? get_derived_entries() : selected;
   const auto entry = std::ranges::find_if(candidates, is_match);
   return entry != candidates.end() ? std::optional(*entry) : std::nullopt;
 }
 
-std::optional<CatalogEntry> CatalogStore::find_child(int64_t parent_oid, ObjectKind kind, std::string_view name) {
+std::optional<CatalogEntry> CatalogStore::find_child(int64_t parent_oid, ObjectKind kind,
+                                                     std::string_view name) {
   std::optional<CatalogEntry> found;
   for (CatalogEntry& entry : list_children(parent_oid, kind)) {
     if (entry.name == name) return std::move(entry);
@@ -219,11 +238,14 @@ void CatalogStore::adopt_objects() {
 void CatalogStore::write_entry(const CatalogEntry& entry) {
   if (!has_table()) {
     connection_.run_query(fmt::format(
-        "CREATE TABLE {} (parent_oid INTEGER, oid INTEGER, kind TEXT, name TEXT COLLATE NOCASE, number INTEGER, "
-        "source TEXT, comment TEXT, properties TEXT, PRIMARY KEY (parent_oid, oid)) WITHOUT ROWID", kCatalogTable));
+        "CREATE TABLE {} (parent_oid INTEGER, oid INTEGER, kind TEXT, name TEXT COLLATE NOCASE, number "
+        "INTEGER, "
+        "source TEXT, comment TEXT, properties TEXT, PRIMARY KEY (parent_oid, oid)) WITHOUT ROWID",
+        kCatalogTable));
     connection_.run_query(fmt::format("CREATE INDEX {0}_by_name ON {0} (name)", kCatalogTable));
   }
-  connection_.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)", kCatalogTable), encode_entry(entry));
+  connection_.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)", kCatalogTable),
+                        encode_entry(entry));
 }
 
 int64_t CatalogStore::read_next_oid() {
@@ -251,18 +273,22 @@ void CatalogStore::update_entry(const CatalogEntry& entry) {
 }
 
 void CatalogStore::remove_entry(const CatalogEntry& entry) {
-  connection_.run_query(fmt::format("DELETE FROM {} WHERE parent_oid = ?2 OR parent_oid = ?1 AND oid = ?2", kCatalogTable),
-                        {entry.parent_oid, entry.oid});
+  connection_.run_query(
+      fmt::format("DELETE FROM {} WHERE parent_oid = ?2 OR parent_oid = ?1 AND oid = ?2", kCatalogTable),
+      {entry.parent_oid, entry.oid});
 }
 
 CatalogEntry CatalogStore::synchronize_relation(const std::string& name) {
   const std::vector<SchemaObject> objects = schema_.list_table_objects(name);
   int64_t next_oid = read_next_oid();
   const std::optional<CatalogEntry> stored = find_entry({kTable, kView}, name);
-  CatalogEntry relation = stored ? *stored : make_relation_entry(*std::ranges::find_if(objects, is_relation), next_oid++);
+  CatalogEntry relation =
+      stored ? *stored : make_relation_entry(*std::ranges::find_if(objects, is_relation), next_oid++);
   write_entry(relation);
   Entries unmatched = list_children(relation.oid);
-  for (const CatalogEntry& entry : RelationMatcher(schema_, relation, unmatched, next_oid).match_objects(objects)) write_entry(entry);
+  for (const CatalogEntry& entry :
+       RelationMatcher(schema_, relation, unmatched, next_oid).match_objects(objects))
+    write_entry(entry);
   for (const CatalogEntry& entry : unmatched) remove_entry(entry);
   write_entry(relation);
   write_next_oid(next_oid);

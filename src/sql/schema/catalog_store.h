@@ -7,7 +7,8 @@ namespace quorate::sql {
 
 class SchemaCache;
 
-// Reads and writes the internal table of catalog entries, which is transactional and replicated like any other.
+// Reads and writes the internal table of catalog entries, which is transactional and replicated like any
+// other.
 //
 // A database of a release up to e1da65a lacks the table. Its entries are derived from sqlite_schema, alike on
 // every node, until the first schema change stores them. Call the methods that write inside
@@ -19,7 +20,9 @@ class CatalogStore {
   std::vector<CatalogEntry> list_entries();
   // In the order of their creation. The parent 0 gives the entries that have none.
   std::vector<CatalogEntry> list_children(int64_t parent_oid, std::optional<ObjectKind> kind = std::nullopt);
-  std::vector<CatalogEntry> list_enums() { return has_table() ? list_children(0, ObjectKind::kEnum) : std::vector<CatalogEntry>(); }
+  std::vector<CatalogEntry> list_enums() {
+    return has_table() ? list_children(0, ObjectKind::kEnum) : std::vector<CatalogEntry>();
+  }
   // See Schema::find_catalog_entry.
   std::optional<CatalogEntry> find_entry(std::initializer_list<ObjectKind> kinds, const std::string& name);
   // Prefers the exact name to one in another case.

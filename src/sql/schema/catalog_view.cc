@@ -35,16 +35,19 @@ class SystemRowCursor {
     int filter_constraint = -1;
     for (int index = 0; index < info.nConstraint; ++index) {
       const auto& constraint = info.aConstraint[index];
-      if (!constraint.usable || constraint.op != SQLITE_INDEX_CONSTRAINT_EQ || constraint.iColumn < 0) continue;
+      if (!constraint.usable || constraint.op != SQLITE_INDEX_CONSTRAINT_EQ || constraint.iColumn < 0)
+        continue;
       if (constraint.iColumn == kMaxSystemColumnCount) {
         table_constraint = index;
       } else if (sqlite3_stricmp(sqlite3_vtab_collation(&info, index), "BINARY") == 0 &&
-                 (filter_constraint < 0 || constraint.iColumn < info.aConstraint[filter_constraint].iColumn)) {
+                 (filter_constraint < 0 ||
+                  constraint.iColumn < info.aConstraint[filter_constraint].iColumn)) {
         filter_constraint = index;
       }
     }
     if (table_constraint >= 0) info.aConstraintUsage[table_constraint] = {1, 1};
-    if (table_constraint >= 0 && filter_constraint >= 0) info.aConstraintUsage[filter_constraint].argvIndex = 2;
+    if (table_constraint >= 0 && filter_constraint >= 0)
+      info.aConstraintUsage[filter_constraint].argvIndex = 2;
     info.idxNum = filter_constraint < 0 ? kNoFilter : info.aConstraint[filter_constraint].iColumn;
     // The first columns of each table are its OID, its name and its parent.
     info.estimatedRows = info.idxNum == kNoFilter ? 1000 : info.idxNum <= 1 ? 2 : 10 + 2 * info.idxNum;
@@ -53,17 +56,23 @@ class SystemRowCursor {
 
   // SQLite checks the equality again.
   void start_scan(int filter_column, std::span<Value> arguments) {
-    table_index_ = arguments.empty() || arguments[0] == Value() ? SIZE_MAX : static_cast<size_t>(get_integer_argument(arguments[0]));
-    if (table_index_ >= get_system_tables().size()) throw SqlException(sqlstate::kUndefinedTable, "there is no such system table");
-    rows_ = context_.schema.get_system_rows(make_catalog_context(context_), get_system_tables()[table_index_]);
-    row_indexes_ = filter_column == kNoFilter ? rows_->list_all() : rows_->find_equal(filter_column, arguments[1]);
+    table_index_ = arguments.empty() || arguments[0] == Value()
+                       ? SIZE_MAX
+                       : static_cast<size_t>(get_integer_argument(arguments[0]));
+    if (table_index_ >= get_system_tables().size())
+      throw SqlException(sqlstate::kUndefinedTable, "there is no such system table");
+    rows_ =
+        context_.schema.get_system_rows(make_catalog_context(context_), get_system_tables()[table_index_]);
+    row_indexes_ =
+        filter_column == kNoFilter ? rows_->list_all() : rows_->find_equal(filter_column, arguments[1]);
   }
 
   void advance_row() { row_indexes_ = row_indexes_.subspan(1); }
   bool is_at_end() const { return row_indexes_.empty(); }
   int64_t get_rowid() const { return row_indexes_.front(); }
   Value get_column(int column) const {
-    return column == kMaxSystemColumnCount ? Value(static_cast<int64_t>(table_index_)) : rows_->get_value(row_indexes_.front(), column);
+    return column == kMaxSystemColumnCount ? Value(static_cast<int64_t>(table_index_))
+                                           : rows_->get_value(row_indexes_.front(), column);
   }
 
  private:
@@ -78,7 +87,8 @@ class SystemRowCursor {
 // Takes a text and the name of an enum from format_enum_name. Returns the text if it is a label.
 Value check_enum_label(TransactionContext& context, std::span<Value> arguments) {
   if (arguments[0] == Value()) return {};
-  check_label(context.schema, parse_declared_type(get_text(arguments[1])).type, get_text_argument(arguments[0]));
+  check_label(context.schema, parse_declared_type(get_text(arguments[1])).type,
+              get_text_argument(arguments[0]));
   return std::move(arguments[0]);
 }
 
@@ -89,12 +99,14 @@ void register_catalog_access(TransactionContext& context) {
   context.connection.register_function(kCatalogCallFunction, -1, 0, [&context](std::span<Value> arguments) {
     return call_catalog_function(make_catalog_context(context), arguments);
   });
-  context.connection.register_function(kLabelCheckFunction, 2, 0,
-                                       [&context](std::span<Value> arguments) { return check_enum_label(context, arguments); });
+  context.connection.register_function(kLabelCheckFunction, 2, 0, [&context](std::span<Value> arguments) {
+    return check_enum_label(context, arguments);
+  });
 }
 
 void convert_object_name_result(TransactionContext& context, Value& value, Type type) {
-  if (const auto* oid = std::get_if<int64_t>(&value)) value = format_object_name(make_catalog_context(context), type, *oid);
+  if (const auto* oid = std::get_if<int64_t>(&value))
+    value = format_object_name(make_catalog_context(context), type, *oid);
 }
 
 }  // namespace quorate::sql

@@ -23,11 +23,13 @@ namespace {
 bool keeps_stored_values(const DeclaredType& from, const DeclaredType& to) {
   if (from == to) return from.is_exact == to.is_exact;
   if (is_integer_type(from.type) && is_integer_type(to.type))
-    return from.type != Type::kOid && to.type != Type::kOid && get_type_size(from.type) <= get_type_size(to.type);
+    return from.type != Type::kOid && to.type != Type::kOid &&
+           get_type_size(from.type) <= get_type_size(to.type);
   const auto is_varying_text = [](Type type) { return type == Type::kText || type == Type::kVarchar; };
   const bool is_longer = to.length < 0 || (from.length >= 0 && from.length <= to.length);
   if (is_varying_text(from.type) && is_varying_text(to.type)) return is_longer;
-  return from.type == Type::kNumeric && to.type == Type::kNumeric && is_longer && from.scale == to.scale && from.is_exact == to.is_exact;
+  return from.type == Type::kNumeric && to.type == Type::kNumeric && is_longer && from.scale == to.scale &&
+         from.is_exact == to.is_exact;
 }
 
 // Whether `expression` is the column, or its cast to `type` that truncates nothing.
@@ -35,20 +37,29 @@ bool is_plain_conversion(std::string_view expression, const std::string& column,
   const std::string text = normalize_expression(expression);
   const TokenCursor cursor(text);
   if (text.empty()) return true;
-  return equals_ignoring_case(unquote_token(cursor.get_token(0)), column) && cursor.get_token(0).is_identifier() &&
-         (cursor.get_token_count() == 1 || (cursor.get_token(1).is("::") && equals_ignoring_case(cursor.get_text({2, cursor.get_token_count()}), type)));
+  return equals_ignoring_case(unquote_token(cursor.get_token(0)), column) &&
+         cursor.get_token(0).is_identifier() &&
+         (cursor.get_token_count() == 1 ||
+          (cursor.get_token(1).is("::") &&
+           equals_ignoring_case(cursor.get_text({2, cursor.get_token_count()}), type)));
 }
 
 class TypeChange {
  public:
   TypeChange(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& column)
-      : context_(context), table_(table), column_(column), change_(fmt::format(R"(alter type of column "{}" of table "{}")", column.name, table.name)) {}
+      : context_(context),
+        table_(table),
+        column_(column),
+        change_(fmt::format(R"(alter type of column "{}" of table "{}")", column.name, table.name)) {}
 
   void run(std::string_view type, std::string_view expression) {
     const StoredColumn new_column = translate_column(context_, table_.name, type);
-    if (!new_column.default_sql.empty() || !new_column.not_null_sql.empty() || !new_column.generated_sql.empty())
-      throw SqlException(sqlstate::kUndefinedObject, fmt::format("type {} does not exist", quote_for_message(type)));
-    const DeclaredType old_type = find_by_name(context_.schema.find_table(table_.name)->columns, column_.name)->type;
+    if (!new_column.default_sql.empty() || !new_column.not_null_sql.empty() ||
+        !new_column.generated_sql.empty())
+      throw SqlException(sqlstate::kUndefinedObject,
+                         fmt::format("type {} does not exist", quote_for_message(type)));
+    const DeclaredType old_type =
+        find_by_name(context_.schema.find_table(table_.name)->columns, column_.name)->type;
     const DeclaredType new_type = parse_declared_type(new_column.type_sql);
     const std::vector<SchemaObject> triggers = list_triggers();
     retain_table_columns(context_, table_.name);
@@ -56,19 +67,23 @@ class TypeChange {
     StoredTable table = load_stored_table(context_, table_.name);
     StoredColumn& column = *find_by_name(table.columns, column_.name);
     check_generated_columns(table, column);
-    const bool keeps_rows = is_plain_conversion(expression, column_.name, type) && keeps_stored_values(old_type, new_type) &&
+    const bool keeps_rows = is_plain_conversion(expression, column_.name, type) &&
+                            keeps_stored_values(old_type, new_type) &&
                             equals_ignoring_case(column.collation_sql, new_column.collation_sql);
     const std::vector<SchemaObject> indexes = drop_indexes(keeps_rows);
     const std::vector<StoredConstraint> checks = extract_checks(table);
-    const bool stays_rowid = find_rowid_alias(table) == &column && (new_type.type == Type::kInt4 || new_type.type == Type::kInt8);
+    const bool stays_rowid =
+        find_rowid_alias(table) == &column && (new_type.type == Type::kInt4 || new_type.type == Type::kInt8);
     if (find_rowid_alias(table) == &column && !stays_rowid) release_rowid_alias(table);
-    column.type_sql = stays_rowid && !table.is_strict ? format_rowid_type(new_type.type) : new_column.type_sql;
+    column.type_sql =
+        stays_rowid && !table.is_strict ? format_rowid_type(new_type.type) : new_column.type_sql;
     column.collation_sql = new_column.collation_sql;
     convert_default(column, new_type, type);
     if (keeps_rows) {
       write_stored_table(context_, table);
     } else {
-      rebuild_table(context_, table, column.name, expression.empty() ? quote_identifier(column.name) : std::string(expression));
+      rebuild_table(context_, table, column.name,
+                    expression.empty() ? quote_identifier(column.name) : std::string(expression));
     }
     restore_checks(checks, keeps_rows);
     restore_indexes(indexes);
@@ -80,17 +95,21 @@ class TypeChange {
   std::vector<SchemaObject> list_triggers() const {
     std::vector<SchemaObject> objects = list_column_users(context_, table_.name, column_.name);
     if (const auto view = std::ranges::find(objects, "view", &SchemaObject::type); view != objects.end()) {
-      throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
-                               .message = "cannot alter type of a column used by a view or rule",
-                               .detail = fmt::format(R"(View "{}" depends on column "{}".)", view->name, column_.name)});
+      throw SqlException(
+          Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                .message = "cannot alter type of a column used by a view or rule",
+                .detail = fmt::format(R"(View "{}" depends on column "{}".)", view->name, column_.name)});
     }
     return objects;
   }
 
   void check_generated_columns(const StoredTable& table, const StoredColumn& column) const {
-    const auto reads_it = [&](const StoredColumn& other) { return reads_column(other.generated_sql, column.name); };
+    const auto reads_it = [&](const StoredColumn& other) {
+      return reads_column(other.generated_sql, column.name);
+    };
     if (column.generated_sql.empty() && std::ranges::none_of(table.columns, reads_it)) return;
-    throw SqlException(sqlstate::kFeatureNotSupported, "cannot alter type of a generated column, or of a column that one uses");
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "cannot alter type of a generated column, or of a column that one uses");
   }
 
   // Leaves the indexes of plain columns if the rows stay.
@@ -98,28 +117,35 @@ class TypeChange {
     std::vector<SchemaObject> indexes = list_column_indexes(context_, table_, column_.name);
     std::erase_if(indexes, [&](const SchemaObject& index) {
       const IndexDefinition definition = parse_index_body(get_index_body(index.sql));
-      return keeps_rows && definition.predicate.empty() && std::ranges::count(definition.keys, "", &IndexKey::column) == 0;
+      return keeps_rows && definition.predicate.empty() &&
+             std::ranges::count(definition.keys, "", &IndexKey::column) == 0;
     });
-    for (const SchemaObject& index : indexes) context_.connection.run_query("DROP INDEX " + quote_identifier(index.name));
+    for (const SchemaObject& index : indexes)
+      context_.connection.run_query("DROP INDEX " + quote_identifier(index.name));
     return indexes;
   }
 
   void restore_indexes(std::span<const SchemaObject> indexes) const {
     for (const SchemaObject& index : indexes) {
-      const CatalogEntry entry = context_.schema.get_store().find_child(table_.oid, ObjectKind::kIndex, index.name).value();
+      const CatalogEntry entry =
+          context_.schema.get_store().find_child(table_.oid, ObjectKind::kIndex, index.name).value();
       const TimeZoneScope time_zone(get_source_zone(entry));
       const QualifiedName name = split_stored_name(context_.schema, table_.name);
-      context_.connection.run_query(translate_generated_definition(context_,
-          fmt::format("CREATE {} INDEX {} ON {} {}", index.sql.starts_with("CREATE UNIQUE") ? "UNIQUE" : "",
-                      quote_identifier(split_stored_name(context_.schema, entry.name).name), name.format_text(),
-                      get_source(entry, get_index_body(index.sql)))).text);
+      context_.connection.run_query(
+          translate_generated_definition(
+              context_, fmt::format("CREATE {} INDEX {} ON {} {}",
+                                    index.sql.starts_with("CREATE UNIQUE") ? "UNIQUE" : "",
+                                    quote_identifier(split_stored_name(context_.schema, entry.name).name),
+                                    name.format_text(), get_source(entry, get_index_body(index.sql))))
+              .text);
     }
   }
 
   std::vector<StoredConstraint> extract_checks(StoredTable& table) const {
     std::vector<StoredConstraint> checks;
     std::erase_if(table.constraints, [&](const StoredConstraint& constraint) {
-      const bool is_affected = constraint.kind == ConstraintKind::kCheck && constraint.has_column(column_.name);
+      const bool is_affected =
+          constraint.kind == ConstraintKind::kCheck && constraint.has_column(column_.name);
       if (is_affected) checks.push_back(constraint);
       return is_affected;
     });
@@ -132,9 +158,11 @@ class TypeChange {
     for (const StoredConstraint& old_check : checks) {
       const CatalogEntry entry = get_constraint_entry(context_, table_, old_check);
       const TimeZoneScope time_zone(get_source_zone(entry));
-      StoredConstraint& check = table.constraints.emplace_back(translate_constraint(context_, table, "CHECK " + get_source(entry, old_check.condition_sql)));
+      StoredConstraint& check = table.constraints.emplace_back(
+          translate_constraint(context_, table, "CHECK " + get_source(entry, old_check.condition_sql)));
       check.name = old_check.name;
-      if (!entry.has_property(property::kNotValid) && !(keeps_rows && check.sql == old_check.sql)) validate_constraint(context_, table_.name, check);
+      if (!entry.has_property(property::kNotValid) && !(keeps_rows && check.sql == old_check.sql))
+        validate_constraint(context_, table_.name, check);
     }
     write_stored_table(context_, table);
   }
@@ -143,7 +171,11 @@ class TypeChange {
   std::string get_source(const CatalogEntry& entry, std::string_view translation) const {
     if (!entry.source.empty()) return entry.source;
     if (translation.find("quorate_") != std::string_view::npos)
-      throw_dependent_error(change_, entry.kind == ObjectKind::kIndex ? "index" : entry.kind == ObjectKind::kColumn ? "the default of column" : "constraint", entry.name);
+      throw_dependent_error(change_,
+                            entry.kind == ObjectKind::kIndex    ? "index"
+                            : entry.kind == ObjectKind::kColumn ? "the default of column"
+                                                                : "constraint",
+                            entry.name);
     return std::string(translation);
   }
 
@@ -151,7 +183,8 @@ class TypeChange {
     std::optional<CatalogEntry> identity = find_identity_sequence(context_, column_);
     if (const auto sequence = find_column_sequence(table_.name, column.name, column.default_sql)) {
       if (!is_integer_type(type.type))
-        throw SqlException(sqlstate::kDatatypeMismatch, "a serial or identity column must have an integer type");
+        throw SqlException(sqlstate::kDatatypeMismatch,
+                           "a serial or identity column must have an integer type");
       replace_default(column, column_, format_sequence_call(*sequence, type.type));
       if (!identity) return;
       set_sequence_options(*identity, {type.type, get_sequence_options(*identity).start});
@@ -159,24 +192,34 @@ class TypeChange {
     } else if (!column.default_sql.empty()) {
       // As in PostgreSQL, the default has the old type, and needs an assignment cast from it.
       const TimeZoneScope time_zone(get_source_zone(column_));
-      const DeclaredType old_type = find_by_name(context_.schema.find_table(table_.name)->columns, column_.name)->type;
+      const DeclaredType old_type =
+          find_by_name(context_.schema.find_table(table_.name)->columns, column_.name)->type;
       const std::string source = get_source(column_, column.default_sql);
-      const std::string value = old_type.type == Type::kUnknown ? source : fmt::format("CAST(({}\n) AS {})", source, format_written_type(context_.schema, old_type));
-      replace_default(column, column_, translate_column(context_, table_.name, fmt::format("{} DEFAULT {}", type_text, value)).default_sql);
+      const std::string value =
+          old_type.type == Type::kUnknown
+              ? source
+              : fmt::format("CAST(({}\n) AS {})", source, format_written_type(context_.schema, old_type));
+      replace_default(column, column_,
+                      translate_column(context_, table_.name, fmt::format("{} DEFAULT {}", type_text, value))
+                          .default_sql);
     }
   }
 
   void check_keys(bool keeps_rows) const {
     std::vector<KeyReference> keys = list_key_references(context_, table_.name);
     std::erase_if(keys, [&](const KeyReference& reference) {
-      return std::ranges::none_of(reference.key.referenced_columns, [&](const std::string& name) { return equals_ignoring_case(name, column_.name); });
+      return std::ranges::none_of(reference.key.referenced_columns, [&](const std::string& name) {
+        return equals_ignoring_case(name, column_.name);
+      });
     });
     for (StoredConstraint& key : load_stored_table(context_, table_.name).constraints) {
-      if (key.kind == ConstraintKind::kForeignKey && key.has_column(column_.name)) keys.push_back({table_.name, std::move(key)});
+      if (key.kind == ConstraintKind::kForeignKey && key.has_column(column_.name))
+        keys.push_back({table_.name, std::move(key)});
     }
     for (const auto& [table, key] : keys) {
       check_foreign_keys(context_, table);
-      const CatalogEntry entry = get_constraint_entry(context_, get_relation_entry(context_, table, {ObjectKind::kTable}), key);
+      const CatalogEntry entry =
+          get_constraint_entry(context_, get_relation_entry(context_, table, {ObjectKind::kTable}), key);
       if (!keeps_rows && !entry.has_property(property::kNotValid)) validate_constraint(context_, table, key);
     }
   }

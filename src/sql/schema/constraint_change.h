@@ -6,8 +6,8 @@
 namespace quorate::sql {
 
 // Stores `sql` as the text of `table`, and builds or drops the indexes of the UNIQUE constraints that differ.
-// `sql` must be valid, and keep the columns and the key under which the rows are stored. Throws 23505 for duplicates, and checks no
-// other constraint.
+// `sql` must be valid, and keep the columns and the key under which the rows are stored. Throws 23505 for
+// duplicates, and checks no other constraint.
 void replace_constraints(TransactionContext& context, const std::string& table, const std::string& sql);
 
 // The same for additional UNIQUE table constraints, each behind a comma.

@@ -19,7 +19,9 @@ TEST(ConstraintChangeTest, OtherIndexesKeepTheirEntriesAndStatistics) {
     database.run_all({"CREATE TABLE t " + definition, "INSERT INTO t VALUES (1, 'a', 'y'), (2, 'b', 'x')",
                       "ANALYZE", "ALTER TABLE t ADD c INT UNIQUE", "ALTER TABLE t DROP a",
                       "UPDATE t SET c = 7 WHERE id = 1"});
-    EXPECT_EQ(database.read("SELECT name FROM sqlite_stat1, pragma_index_info(idx) WHERE name <> 'id' AND tbl NOT LIKE 'quorate%'"), "b");
+    EXPECT_EQ(database.read("SELECT name FROM sqlite_stat1, pragma_index_info(idx) WHERE name <> 'id' AND "
+                            "tbl NOT LIKE 'quorate%'"),
+              "b");
     database.run_all({"ALTER TABLE t RENAME TO u"});
     EXPECT_EQ(database.read("SELECT * FROM u WHERE b = 'x'"), "2|x|NULL");
     EXPECT_EQ(database.read("SELECT * FROM u WHERE c = 7"), "1|y|7");

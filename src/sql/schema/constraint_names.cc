@@ -11,7 +11,8 @@ namespace quorate::sql {
 namespace {
 
 // Returns the constraints of `keys` for which `is_match` holds.
-std::vector<std::string> list_matches(const TableKeys& keys, absl::FunctionRef<bool(const StoredConstraint&)> is_match) {
+std::vector<std::string> list_matches(const TableKeys& keys,
+                                      absl::FunctionRef<bool(const StoredConstraint&)> is_match) {
   std::vector<std::string> names;
   for (const StoredConstraint& constraint : keys.table.constraints) {
     if (is_match(constraint)) names.push_back(constraint.name);
@@ -28,7 +29,8 @@ void name_unique_constraint(SchemaCache& schema, Error& error) {
   const TableKeys& keys = schema.get_table_keys(error.table.empty() ? error.constraint : error.table);
   const std::string index_name = split_stored_name(schema, error.constraint).name;
   const std::vector<std::string> names = list_matches(keys, [&](const StoredConstraint& key) {
-    return key.is_key() && (error.table.empty() ? absl::EqualsIgnoreCase(key.name, index_name) : has_columns(key, error.column));
+    return key.is_key() && (error.table.empty() ? absl::EqualsIgnoreCase(key.name, index_name)
+                                                : has_columns(key, error.column));
   });
   if (names.empty()) return;
   error.table = keys.name;
@@ -41,8 +43,9 @@ void name_check_constraint(SchemaCache& schema, std::span<const std::string> wri
     const TableKeys& keys = schema.get_table_keys(table);
     const std::vector<std::string> names = list_matches(keys, [&](const StoredConstraint& check) {
       const std::string_view condition = check.condition_sql;
-      return check.kind == ConstraintKind::kCheck && (absl::EqualsIgnoreCase(check.name, error.constraint) ||
-             strip_whitespace(condition.substr(1, condition.size() - 2)) == error.constraint);
+      return check.kind == ConstraintKind::kCheck &&
+             (absl::EqualsIgnoreCase(check.name, error.constraint) ||
+              strip_whitespace(condition.substr(1, condition.size() - 2)) == error.constraint);
     });
     if (names.empty()) continue;
     error.table = keys.name;
@@ -66,7 +69,8 @@ void name_foreign_key(const TableKeys& keys, Error& error) {
 void name_column(const TableKeys& keys, Error& error) {
   if (keys.name.empty()) return;
   error.table = keys.name;
-  if (const StoredColumn* column = find_by_name(keys.table.columns, error.column)) error.column = column->name;
+  if (const StoredColumn* column = find_by_name(keys.table.columns, error.column))
+    error.column = column->name;
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/identifiers.h"
@@ -11,7 +13,6 @@
 #include "sql/schema/definition_support.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/stored_definition.h"
-#include <ranges>
 
 namespace quorate::sql {
 namespace {
@@ -19,10 +20,12 @@ namespace {
 using enum ObjectKind;
 
 // `definition` is the client's, and has the last columns and the last checks that have been added to `table`.
-void record_table_parts(TransactionContext& context, const CatalogEntry& table, const StoredTable& definition, bool has_rows) {
+void record_table_parts(TransactionContext& context, const CatalogEntry& table, const StoredTable& definition,
+                        bool has_rows) {
   CatalogStore& store = context.schema.get_store();
   std::vector<CatalogEntry> columns = store.list_children(table.oid, kColumn);
-  for (size_t index = columns.size() - definition.columns.size(); const StoredColumn& column : definition.columns) {
+  for (size_t index = columns.size() - definition.columns.size();
+       const StoredColumn& column : definition.columns) {
     CatalogEntry& entry = columns[index++];
     if (has_rows) entry.properties[property::kAdded];
     if (has_rows || !column.default_sql.empty() || !column.generated_sql.empty())
@@ -53,25 +56,31 @@ struct SourceReference {
 };
 
 // Returns nothing if a common table may hide `table`.
-std::optional<std::vector<SourceReference>> list_references(const TokenCursor& cursor, const QualifiedName& table) {
+std::optional<std::vector<SourceReference>> list_references(const TokenCursor& cursor,
+                                                            const QualifiedName& table) {
   if (list_common_table_names(cursor.get_text()).contains(to_lower(table.name))) return std::nullopt;
   std::vector<SourceReference> references;
   for (const uint32_t index : list_source_indexes(cursor)) {
     const bool has_schema = cursor.get_token(index - 1).is(".");
     if (!equals_ignoring_case(unquote_token(cursor.get_token(index)), table.name) ||
-        !equals_ignoring_case(has_schema ? unquote_token(cursor.get_token(index - 2)) : "public", table.schema))
+        !equals_ignoring_case(has_schema ? unquote_token(cursor.get_token(index - 2)) : "public",
+                              table.schema))
       continue;
     const Token& next = cursor.get_token(index + 1);
-    const bool has_alias = next.is("AS") || (next.is_identifier() && !is_reserved_word(next) &&
-        !next.is_any({"NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "WINDOW", "OFFSET", "FETCH", "FOR", "INDEXED"}));
-    references.push_back({{has_schema ? index - 2 : index, index + 1}, has_alias,
+    const bool has_alias =
+        next.is("AS") || (next.is_identifier() && !is_reserved_word(next) &&
+                          !next.is_any({"NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "WINDOW",
+                                        "OFFSET", "FETCH", "FOR", "INDEXED"}));
+    references.push_back({{has_schema ? index - 2 : index, index + 1},
+                          has_alias,
                           has_alias && cursor.get_token(index + (next.is("AS") ? 3 : 2)).is("(")});
   }
   return references;
 }
 
 // Replaces each reference to `table` in the sources of views by the result of `replace`, under the table's
-// name. That takes the source, and returns the empty text to leave it. A view that cannot follow becomes opaque.
+// name. That takes the source, and returns the empty text to leave it. A view that cannot follow becomes
+// opaque.
 void replace_view_references(TransactionContext& context, const std::string& table, bool keeps_positions,
                              absl::FunctionRef<std::string(const std::string&)> replace) {
   const QualifiedName name = split_stored_name(context.schema, table);
@@ -85,7 +94,8 @@ void replace_view_references(TransactionContext& context, const std::string& tab
     for (const SourceReference& reference : references.value_or(std::vector<SourceReference>())) {
       is_opaque |= reference.has_column_list && !keeps_positions;
       if (!replacement.empty())
-        edits.push_back({reference.range, replacement + (reference.has_alias ? "" : " " + format_identifier(name.name))});
+        edits.push_back(
+            {reference.range, replacement + (reference.has_alias ? "" : " " + format_identifier(name.name))});
     }
     view.source = is_opaque ? "" : apply_text_edits(cursor, edits);
     context.schema.get_store().update_entry(view);
@@ -99,7 +109,8 @@ bool reads_all_columns(std::string_view query) {
 }
 
 // A trigger has too many places for a name, such as the lists of INSERT and UPDATE.
-void discard_trigger_sources(TransactionContext& context, const std::string& table, const std::string& column) {
+void discard_trigger_sources(TransactionContext& context, const std::string& table,
+                             const std::string& column) {
   for (const SchemaObject& object : context.schema.list_objects()) {
     if (object.type != "trigger" || !mentions_name(object, table)) continue;
     CatalogEntry trigger = context.schema.get_store().find_entry({kTrigger}, object.name).value();
@@ -114,7 +125,8 @@ void discard_trigger_sources(TransactionContext& context, const std::string& tab
 void record_source(TransactionContext& context, CatalogEntry entry, std::string_view source) {
   entry.source = source;
   entry.properties.erase(property::kTimeZone);
-  if (!context.time_zone.empty() && contains_character(source, '\'')) entry.properties[property::kTimeZone] = context.time_zone;
+  if (!context.time_zone.empty() && contains_character(source, '\''))
+    entry.properties[property::kTimeZone] = context.time_zone;
   context.schema.get_store().update_entry(entry);
 }
 
@@ -123,7 +135,8 @@ void record_new_object(TransactionContext& context, const SchemaObject& object, 
   const CatalogEntry relation = store.synchronize_relation(object.table_name);
   // The text of an imported object has SQLite's meaning.
   if (context.inputs.is_import()) return;
-  if (object.type == "table") return record_table_parts(context, relation, parse_stored_table(text), /*has_rows=*/false);
+  if (object.type == "table")
+    return record_table_parts(context, relation, parse_stored_table(text), /*has_rows=*/false);
   if (object.type == "view") return record_source(context, relation, get_view_query(text));
   const bool is_index = object.type == "index";
   record_source(context, store.find_child(relation.oid, is_index ? kIndex : kTrigger, object.name).value(),
@@ -131,12 +144,16 @@ void record_new_object(TransactionContext& context, const SchemaObject& object, 
 }
 
 void record_added_column(TransactionContext& context, const std::string& table, std::string_view text) {
-  const bool has_rows = !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty();
-  record_table_parts(context, context.schema.get_store().synchronize_relation(table), parse_table_element(text), has_rows);
+  const bool has_rows =
+      !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty();
+  record_table_parts(context, context.schema.get_store().synchronize_relation(table),
+                     parse_table_element(text), has_rows);
 }
 
-void follow_table_rename(TransactionContext& context, const std::string& table, const QualifiedName& new_name) {
-  replace_view_references(context, table, /*keeps_positions=*/true, [&](const std::string&) { return new_name.format_text(); });
+void follow_table_rename(TransactionContext& context, const std::string& table,
+                         const QualifiedName& new_name) {
+  replace_view_references(context, table, /*keeps_positions=*/true,
+                          [&](const std::string&) { return new_name.format_text(); });
   discard_trigger_sources(context, table, "");
 }
 
@@ -145,43 +162,56 @@ void follow_column_change(TransactionContext& context, const CatalogEntry& table
   const std::vector<CatalogEntry> children = context.schema.get_store().list_children(table.oid);
   const bool is_added = !context.schema.get_store().find_child(table.oid, kColumn, column);
   // A subquery presents the table with the columns and the names that the view knows.
-  replace_view_references(context, table.name, /*keeps_positions=*/false, [&](const std::string& source) -> std::string {
-    const bool reads_all = reads_all_columns(source);
-    if ((new_name.empty() && !is_added) || !(reads_all || has_name(source, column) || has_name(source, new_name))) return "";
-    std::vector<std::string> items;
-    for (const CatalogEntry& entry : children) {
-      if (entry.kind != kColumn || !(reads_all || has_name(source, entry.name))) continue;
-      items.push_back((equals_ignoring_case(entry.name, column) ? format_identifier(new_name) + " AS " : "") + format_identifier(entry.name));
-    }
-    return fmt::format("(SELECT {} FROM {})", items.empty() ? "1" : fmt::to_string(fmt::join(items, ", ")),
-                       split_stored_name(context.schema, table.name).format_text());
-  });
+  replace_view_references(
+      context, table.name, /*keeps_positions=*/false, [&](const std::string& source) -> std::string {
+        const bool reads_all = reads_all_columns(source);
+        if ((new_name.empty() && !is_added) ||
+            !(reads_all || has_name(source, column) || has_name(source, new_name)))
+          return "";
+        std::vector<std::string> items;
+        for (const CatalogEntry& entry : children) {
+          if (entry.kind != kColumn || !(reads_all || has_name(source, entry.name))) continue;
+          items.push_back(
+              (equals_ignoring_case(entry.name, column) ? format_identifier(new_name) + " AS " : "") +
+              format_identifier(entry.name));
+        }
+        return fmt::format("(SELECT {} FROM {})",
+                           items.empty() ? "1" : fmt::to_string(fmt::join(items, ", ")),
+                           split_stored_name(context.schema, table.name).format_text());
+      });
   if (new_name.empty()) return;
   discard_trigger_sources(context, table.name, column);
   for (CatalogEntry entry : children) {
-    if ((entry.kind != kColumn && entry.kind != kConstraint && entry.kind != kIndex) || !reads_column(entry.source, column)) continue;
+    if ((entry.kind != kColumn && entry.kind != kConstraint && entry.kind != kIndex) ||
+        !reads_column(entry.source, column))
+      continue;
     entry.source = rename_column_references(entry.source, column, new_name);
     context.schema.get_store().update_entry(entry);
   }
 }
 
-std::vector<SchemaObject> list_column_users(TransactionContext& context, const std::string& table, const std::string& column) {
+std::vector<SchemaObject> list_column_users(TransactionContext& context, const std::string& table,
+                                            const std::string& column) {
   std::vector<SchemaObject> objects = context.schema.list_objects();
   std::erase_if(objects, [&](const SchemaObject& object) {
     if (!mentions_name(object, table)) return true;
     const TriggerTargets targets = find_trigger_targets(object, table);
     return !targets.has_positional_insert && !targets.columns.contains(to_lower(column)) &&
-           std::ranges::none_of(find_column_accesses(context, object).value_or(std::vector<ColumnAccess>()), [&](const ColumnAccess& access) {
-             return equals_ignoring_case(access.table, table) && equals_ignoring_case(access.column, column);
-           });
+           std::ranges::none_of(find_column_accesses(context, object).value_or(std::vector<ColumnAccess>()),
+                                [&](const ColumnAccess& access) {
+                                  return equals_ignoring_case(access.table, table) &&
+                                         equals_ignoring_case(access.column, column);
+                                });
   });
   return objects;
 }
 
-void retranslate_objects(TransactionContext& context, std::span<const SchemaObject> objects, std::string_view change) {
+void retranslate_objects(TransactionContext& context, std::span<const SchemaObject> objects,
+                         std::string_view change) {
   for (const SchemaObject& object : objects) {
     const bool is_view = object.type == "view";
-    const CatalogEntry entry = context.schema.get_store().find_entry({is_view ? kView : kTrigger}, object.name).value();
+    const CatalogEntry entry =
+        context.schema.get_store().find_entry({is_view ? kView : kTrigger}, object.name).value();
     if (entry.source.empty()) throw_dependent_error(change, object.type, object.name);
     const TimeZoneScope time_zone(get_source_zone(entry));
     if (!is_view) {
@@ -190,9 +220,12 @@ void retranslate_objects(TransactionContext& context, std::span<const SchemaObje
       continue;
     }
     std::vector<std::string> names;
-    std::ranges::transform(context.schema.find_table(object.name)->columns, std::back_inserter(names), &TableColumn::name);
-    replace_view(context, object, fmt::format("CREATE VIEW {} ({}) AS {}", split_stored_name(context.schema, entry.name).format_text(),
-                                              quote_identifiers(names), entry.source));
+    std::ranges::transform(context.schema.find_table(object.name)->columns, std::back_inserter(names),
+                           &TableColumn::name);
+    replace_view(
+        context, object,
+        fmt::format("CREATE VIEW {} ({}) AS {}", split_stored_name(context.schema, entry.name).format_text(),
+                    quote_identifiers(names), entry.source));
   }
 }
 
@@ -211,7 +244,8 @@ void replace_view(TransactionContext& context, const SchemaObject& view, const s
   ResolvedColumns new_columns = list_columns();
   if (new_columns.size() > old_columns.size() && !old_columns.empty()) {
     const std::string added_name = context.schema.find_table(view.name)->columns[old_columns.size()].name;
-    follow_column_change(context, context.schema.get_store().find_entry({kView}, view.name).value(), added_name, "");
+    follow_column_change(context, context.schema.get_store().find_entry({kView}, view.name).value(),
+                         added_name, "");
   }
   new_columns.resize(old_columns.size());
   if (std::ranges::equal(old_columns, new_columns, {}, get_properties, get_properties)) return;

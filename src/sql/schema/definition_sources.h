@@ -1,5 +1,6 @@
-// Keeps the clients' own text of definitions in the catalog, and valid as the objects that it names change. An
-// object whose source is empty is opaque: only its translation is known. Call these inside Connection::run_as_ddl.
+// Keeps the clients' own text of definitions in the catalog, and valid as the objects that it names change.
+// An object whose source is empty is opaque: only its translation is known. Call these inside
+// Connection::run_as_ddl.
 #pragma once
 
 #include "sql/schema/dependents.h"
@@ -19,15 +20,19 @@ void record_new_object(TransactionContext& context, const SchemaObject& object, 
 void record_added_column(TransactionContext& context, const std::string& table, std::string_view text);
 
 // Call each before the change. `new_name` is empty for a column that is added or dropped.
-void follow_table_rename(TransactionContext& context, const std::string& table, const QualifiedName& new_name);
+void follow_table_rename(TransactionContext& context, const std::string& table,
+                         const QualifiedName& new_name);
 void follow_column_change(TransactionContext& context, const CatalogEntry& table, const std::string& column,
                           const std::string& new_name);
 
 // The views and triggers that read or write a column.
-std::vector<SchemaObject> list_column_users(TransactionContext& context, const std::string& table, const std::string& column);
+std::vector<SchemaObject> list_column_users(TransactionContext& context, const std::string& table,
+                                            const std::string& column);
 
-// Translates views and triggers again after `change`, such as: alter column "c". Throws 2BP01 for an opaque one.
-void retranslate_objects(TransactionContext& context, std::span<const SchemaObject> objects, std::string_view change);
+// Translates views and triggers again after `change`, such as: alter column "c". Throws 2BP01 for an opaque
+// one.
+void retranslate_objects(TransactionContext& context, std::span<const SchemaObject> objects,
+                         std::string_view change);
 // Gives `view` the translation of the CREATE VIEW statement `text`, and updates the objects that read it.
 void replace_view(TransactionContext& context, const SchemaObject& view, const std::string& text);
 

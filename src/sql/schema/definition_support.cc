@@ -28,45 +28,62 @@ std::optional<CatalogEntry> find_relation_entry(TransactionContext& context, con
   return context.schema.get_store().find_entry({kTable, kView, kIndex, kKey, kSequence}, name);
 }
 
-CatalogEntry get_relation_entry(TransactionContext& context, const std::string& name, std::initializer_list<ObjectKind> kinds) {
+CatalogEntry get_relation_entry(TransactionContext& context, const std::string& name,
+                                std::initializer_list<ObjectKind> kinds) {
   // An earlier release let a sequence or a key have the name of another relation.
-  if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry(kinds, name)) return std::move(*entry);
+  if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry(kinds, name))
+    return std::move(*entry);
   if (!find_relation_entry(context, name))
-    throw SqlException(sqlstate::kUndefinedTable, fmt::format("relation {} does not exist", quote_for_message(name)));
+    throw SqlException(sqlstate::kUndefinedTable,
+                       fmt::format("relation {} does not exist", quote_for_message(name)));
   const std::string_view noun = describe_kind(*kinds.begin());
-  throw SqlException(sqlstate::kWrongObjectType,
-                     fmt::format("{} is not {} {}", quote_for_message(name), noun == "index" ? "an" : "a", noun));
+  throw SqlException(sqlstate::kWrongObjectType, fmt::format("{} is not {} {}", quote_for_message(name),
+                                                             noun == "index" ? "an" : "a", noun));
 }
 
-CatalogEntry get_column_entry(TransactionContext& context, const CatalogEntry& relation, const std::string& column) {
-  if (std::optional<CatalogEntry> entry = context.schema.get_store().find_child(relation.oid, kColumn, column)) return std::move(*entry);
-  throw SqlException(sqlstate::kUndefinedColumn, fmt::format("column {} of relation {} does not exist", quote_for_message(column),
-                                                             quote_for_message(relation.name)));
+CatalogEntry get_column_entry(TransactionContext& context, const CatalogEntry& relation,
+                              const std::string& column) {
+  if (std::optional<CatalogEntry> entry =
+          context.schema.get_store().find_child(relation.oid, kColumn, column))
+    return std::move(*entry);
+  throw SqlException(sqlstate::kUndefinedColumn,
+                     fmt::format("column {} of relation {} does not exist", quote_for_message(column),
+                                 quote_for_message(relation.name)));
 }
 
 std::string_view describe_kind(ObjectKind kind) {
   switch (kind) {
-    case kTable: return "table";
-    case kView: return "view";
+    case kTable:
+      return "table";
+    case kView:
+      return "view";
     case kIndex:
-    case kKey: return "index";
-    case kSequence: return "sequence";
-    case kTrigger: return "trigger";
-    case kEnum: return "type";
-    case kSchema: return "schema";
-    default: return "object";
+    case kKey:
+      return "index";
+    case kSequence:
+      return "sequence";
+    case kTrigger:
+      return "trigger";
+    case kEnum:
+      return "type";
+    case kSchema:
+      return "schema";
+    default:
+      return "object";
   }
 }
 
 void check_relation_name_free(TransactionContext& context, const QualifiedName& name) {
   check_new_name(context.schema, name);
   if (find_relation_entry(context, name.get_stored_name()))
-    throw SqlException(sqlstate::kDuplicateTable, fmt::format("relation {} already exists", quote_for_message(name.name)));
+    throw SqlException(sqlstate::kDuplicateTable,
+                       fmt::format("relation {} already exists", quote_for_message(name.name)));
 }
 
 Translation translate_generated_definition(TransactionContext& context, const std::string& text) {
   Translation translation;
-  remove_error_position([&] { translation = translate_statement(text, parse_statement(text), context.schema, {}); });
+  remove_error_position(
+      [&] { translation = translate_statement(text, parse_statement(text), context.schema, {}); });
   return translation;
 }
 

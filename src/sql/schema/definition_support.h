@@ -16,9 +16,11 @@ bool accept_owner_change(TokenCursor& cursor);
 // A table, a view, an index, a key or a sequence.
 std::optional<CatalogEntry> find_relation_entry(TransactionContext& context, const std::string& name);
 // Throws 42P01 if there is none, and 42809 if it has none of `kinds`.
-CatalogEntry get_relation_entry(TransactionContext& context, const std::string& name, std::initializer_list<ObjectKind> kinds);
+CatalogEntry get_relation_entry(TransactionContext& context, const std::string& name,
+                                std::initializer_list<ObjectKind> kinds);
 // Throws 42703.
-CatalogEntry get_column_entry(TransactionContext& context, const CatalogEntry& relation, const std::string& column);
+CatalogEntry get_column_entry(TransactionContext& context, const CatalogEntry& relation,
+                              const std::string& column);
 // Such as "table".
 std::string_view describe_kind(ObjectKind kind);
 // Throws 42P07 if a relation has the name, and as check_new_name does.

@@ -2,10 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "base/sqlstate.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/translator.h"
-#include "base/sqlstate.h"
 
 namespace quorate::sql {
 namespace {
@@ -66,8 +66,7 @@ std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, cons
 }
 
 std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context,
-                                                              const SchemaObject& object,
-                                                              bool needs_tables) {
+                                                              const SchemaObject& object, bool needs_tables) {
   try {
     return list_column_accesses(context, object);
   } catch (const SqlException& exception) {

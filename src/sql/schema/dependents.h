@@ -20,9 +20,10 @@ bool mentions_name(const SchemaObject& object, std::string_view name);
 // it uses or fires, read and update. Throws if it cannot be compiled.
 std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, const SchemaObject& object);
 
-// Like list_column_accesses, but returns nothing if `object` does not compile, as when a table that it names has
-// been dropped. With `needs_tables`, throws in that case.
-std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context, const SchemaObject& object,
+// Like list_column_accesses, but returns nothing if `object` does not compile, as when a table that it names
+// has been dropped. With `needs_tables`, throws in that case.
+std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context,
+                                                              const SchemaObject& object,
                                                               bool needs_tables = false);
 
 bool reads_relation(const SchemaObject& view, std::string_view relation);

@@ -6,7 +6,8 @@
 
 namespace quorate::sql {
 
-// The rows of a system table, with an index for each column that has been searched. Returned spans stay valid.
+// The rows of a system table, with an index for each column that has been searched. Returned spans stay
+// valid.
 class IndexedRows {
  public:
   explicit IndexedRows(SystemRows rows) : rows_(std::move(rows)) {}

@@ -20,7 +20,10 @@ using enum ObjectKind;
 class Dropper {
  public:
   Dropper(TransactionContext& context, std::vector<CatalogEntry> targets, bool cascades)
-      : context_(context), store_(context.schema.get_store()), targets_(std::move(targets)), cascades_(cascades) {}
+      : context_(context),
+        store_(context.schema.get_store()),
+        targets_(std::move(targets)),
+        cascades_(cascades) {}
 
   void drop_targets() {
     for (const CatalogEntry& target : targets_) drop_entry(target);
@@ -41,7 +44,8 @@ class Dropper {
         break;
       case kSequence:
         if (entry.has_property(property::kIdentity))
-          throw SqlException(kDependentObjectsStillExist, fmt::format("cannot {} because an identity column requires it", change));
+          throw SqlException(kDependentObjectsStillExist,
+                             fmt::format("cannot {} because an identity column requires it", change));
         release_sequence(context_, entry, change, cascades_);
         break;
       case kEnum:
@@ -60,7 +64,8 @@ class Dropper {
 
   std::optional<SchemaObject> find_object(const CatalogEntry& entry) const {
     for (SchemaObject& object : context_.schema.list_objects()) {
-      if (object.type == describe_kind(entry.kind) && equals_ignoring_case(object.name, entry.name)) return std::move(object);
+      if (object.type == describe_kind(entry.kind) && equals_ignoring_case(object.name, entry.name))
+        return std::move(object);
     }
     return std::nullopt;
   }
@@ -78,7 +83,8 @@ class Dropper {
     // An earlier release's views may read each other.
     if (!visited_oids_.insert(relation.oid).second) return;
     for (const SchemaObject& object : context_.schema.list_objects()) {
-      if (object.type == "view" && !equals_ignoring_case(object.name, relation.name) && reads_relation(object, relation.name))
+      if (object.type == "view" && !equals_ignoring_case(object.name, relation.name) &&
+          reads_relation(object, relation.name))
         drop_dependent(change, kView, object.name);
     }
     if (relation.kind != kTable) return;
@@ -100,9 +106,12 @@ class Dropper {
   void release_enum(const CatalogEntry& entry, const std::string& change) {
     const auto type = static_cast<Type>(entry.oid);
     for (const SchemaObject& object : context_.schema.list_objects()) {
-      const ResolvedColumns results = object.type == "view" ? parse_view_summary(object.sql).value_or(ViewSummary()).columns : ResolvedColumns();
+      const ResolvedColumns results = object.type == "view"
+                                          ? parse_view_summary(object.sql).value_or(ViewSummary()).columns
+                                          : ResolvedColumns();
       if ((object.type == "view" && object.sql.find(format_enum_name(type)) != std::string::npos) ||
-          std::ranges::count(results, type, [](const ResolvedColumn& column) { return column.type.declared.type; }) != 0)
+          std::ranges::count(results, type,
+                             [](const ResolvedColumn& column) { return column.type.declared.type; }) != 0)
         drop_dependent(change, kView, object.name);
     }
     for (const CatalogEntry& table : store_.list_children(0, kTable)) {
@@ -137,19 +146,25 @@ ObjectKind get_dropped_kind(const Token& keyword) {
 }
 
 // Returns nothing if `if_exists` skips it.
-std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind kind, const std::string& name, bool if_exists) {
+std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind kind, const std::string& name,
+                                        bool if_exists) {
   if (kind == kSchema && name == kPublicSchema)
     throw SqlException(sqlstate::kFeatureNotSupported, "dropping the schema public is not supported");
   if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry({kind}, name)) return entry;
-  if (const std::optional<CatalogEntry> other = kind == kTrigger || kind == kEnum || kind == kSchema ? std::nullopt : find_relation_entry(context, name)) {
+  if (const std::optional<CatalogEntry> other = kind == kTrigger || kind == kEnum || kind == kSchema
+                                                    ? std::nullopt
+                                                    : find_relation_entry(context, name)) {
     if (kind != kIndex || other->kind != kKey) return get_relation_entry(context, name, {kind});
     throw SqlException(Error{.sqlstate = kDependentObjectsStillExist,
-                             .message = fmt::format("cannot drop index {} because a constraint requires it", quote_for_message(name)),
+                             .message = fmt::format("cannot drop index {} because a constraint requires it",
+                                                    quote_for_message(name)),
                              .hint = "Use ALTER TABLE ... DROP CONSTRAINT."});
   }
   if (if_exists) return std::nullopt;
   const bool is_relation = kind == kTable || kind == kView || kind == kSequence;
-  throw SqlException(is_relation ? sqlstate::kUndefinedTable : kind == kSchema ? sqlstate::kInvalidSchemaName : sqlstate::kUndefinedObject,
+  throw SqlException(is_relation       ? sqlstate::kUndefinedTable
+                     : kind == kSchema ? sqlstate::kInvalidSchemaName
+                                       : sqlstate::kUndefinedObject,
                      fmt::format("{} {} does not exist", describe_kind(kind), quote_for_message(name)));
 }
 
@@ -166,10 +181,12 @@ void drop_objects(TransactionContext& context, TokenCursor& cursor) {
     std::optional<CatalogEntry> target = find_target(context, kind, name, if_exists);
     // The names of triggers are unique in the database, so the table only has to match.
     if (kind == kTrigger && cursor.accept_token("ON")) {
-      const std::optional<CatalogEntry> table = find_relation_entry(context, read_qualified_name(cursor).get_stored_name());
+      const std::optional<CatalogEntry> table =
+          find_relation_entry(context, read_qualified_name(cursor).get_stored_name());
       if (target && (!table || table->oid != target->parent_oid)) target.reset();
       if (!target && !if_exists)
-        throw SqlException(sqlstate::kUndefinedObject, fmt::format("the table has no trigger {}", quote_for_message(name)));
+        throw SqlException(sqlstate::kUndefinedObject,
+                           fmt::format("the table has no trigger {}", quote_for_message(name)));
     }
     if (target) targets.push_back(std::move(*target));
   } while (cursor.accept_token(","));
@@ -179,7 +196,8 @@ void drop_objects(TransactionContext& context, TokenCursor& cursor) {
 }
 
 void drop_dependent_object(TransactionContext& context, const SchemaObject& object) {
-  if (auto entry = context.schema.get_store().find_entry({object.type == "view" ? kView : kTrigger}, object.name))
+  if (auto entry =
+          context.schema.get_store().find_entry({object.type == "view" ? kView : kTrigger}, object.name))
     Dropper(context, {std::move(*entry)}, /*cascades=*/true).drop_targets();
 }
 

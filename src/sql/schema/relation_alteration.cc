@@ -24,7 +24,8 @@ CatalogEntry get_parent_table(TransactionContext& context, const CatalogEntry& c
   return *std::ranges::find(tables, child.parent_oid, &CatalogEntry::oid);
 }
 
-void rename_constraint(TransactionContext& context, const CatalogEntry& table, const std::string& name, const std::string& new_name) {
+void rename_constraint(TransactionContext& context, const CatalogEntry& table, const std::string& name,
+                       const std::string& new_name) {
   pin_constraint_names(context, table.name);
   StoredTable definition = load_stored_table(context, table.name);
   StoredConstraint& constraint = get_constraint(definition, name);
@@ -33,7 +34,8 @@ void rename_constraint(TransactionContext& context, const CatalogEntry& table, c
   StoredTable others = load_stored_table(context, table.name);
   name_added_constraint(context, others, constraint);  // Checks the name.
   store_definition(context, load_table_object(context, table.name), format_stored_table(definition));
-  entry.name = constraint.is_key() ? split_stored_name(context.schema, table.name).get_sibling_name(new_name) : new_name;
+  entry.name = constraint.is_key() ? split_stored_name(context.schema, table.name).get_sibling_name(new_name)
+                                   : new_name;
   context.schema.get_store().update_entry(entry);
 }
 
@@ -45,17 +47,21 @@ void rename_object(TransactionContext& context, const SchemaObject& object, cons
   const uint32_t end = skip_terms_until(cursor, terminators).end;
   const std::string sql = apply_text_edits(cursor, {{{end - 1, end}, quote_identifier(new_name)}});
   edit_schema(context, [&] {
-    context.connection.run_query("UPDATE sqlite_schema SET name = ?3, tbl_name = iif(type = 'view', ?3, tbl_name), sql = ?4 WHERE type = ?1 AND name = ?2",
-                                 {object.type, object.name, new_name, sql});
+    context.connection.run_query(
+        "UPDATE sqlite_schema SET name = ?3, tbl_name = iif(type = 'view', ?3, tbl_name), sql = ?4 WHERE "
+        "type = ?1 AND name = ?2",
+        {object.type, object.name, new_name, sql});
     if (object.type == "index" && context.schema.find_table("sqlite_stat1") != nullptr)
-      context.connection.run_query("UPDATE sqlite_stat1 SET idx = ?2 WHERE idx = ?1", {object.name, new_name});
+      context.connection.run_query("UPDATE sqlite_stat1 SET idx = ?2 WHERE idx = ?1",
+                                   {object.name, new_name});
   });
 }
 
 void rename_relation(TransactionContext& context, CatalogEntry entry, const std::string& bare_name) {
   const QualifiedName new_name{split_stored_name(context.schema, entry.name).schema, bare_name};
   if (entry.kind == kKey)
-    return rename_constraint(context, get_parent_table(context, entry), split_stored_name(context.schema, entry.name).name, bare_name);
+    return rename_constraint(context, get_parent_table(context, entry),
+                             split_stored_name(context.schema, entry.name).name, bare_name);
   check_relation_name_free(context, new_name);
   const std::string stored_name = new_name.get_stored_name();
   if (entry.kind == kSequence) {
@@ -65,7 +71,9 @@ void rename_relation(TransactionContext& context, CatalogEntry entry, const std:
     pin_constraint_names(context, entry.name);
     follow_table_rename(context, entry.name, new_name);
     remove_error_position([&] {
-      run_sqlite_alteration(context, entry.name, fmt::format("ALTER TABLE {} RENAME TO {}", quote_identifier(entry.name), quote_identifier(stored_name)));
+      run_sqlite_alteration(context, entry.name,
+                            fmt::format("ALTER TABLE {} RENAME TO {}", quote_identifier(entry.name),
+                                        quote_identifier(stored_name)));
     });
   } else {
     const std::vector<SchemaObject> objects = context.schema.list_objects();
@@ -74,8 +82,11 @@ void rename_relation(TransactionContext& context, CatalogEntry entry, const std:
     });
     // SQLite renames the references only to a table.
     for (const SchemaObject& other : objects) {
-      if (&other != &object && (other.type == "view" && entry.kind == kView ? reads_relation(other, entry.name) : mentions_name(other, entry.name)))
-        throw_dependent_error(fmt::format(R"(rename {} "{}")", object.type, entry.name), other.type, other.name);
+      if (&other != &object &&
+          (other.type == "view" && entry.kind == kView ? reads_relation(other, entry.name)
+                                                       : mentions_name(other, entry.name)))
+        throw_dependent_error(fmt::format(R"(rename {} "{}")", object.type, entry.name), other.type,
+                              other.name);
     }
     rename_object(context, object, stored_name, {"ON", "AS", "("});
   }
@@ -83,13 +94,16 @@ void rename_relation(TransactionContext& context, CatalogEntry entry, const std:
   context.schema.get_store().update_entry(entry);
 }
 
-void rename_column(TransactionContext& context, const CatalogEntry& table, const std::string& column, const std::string& new_name) {
+void rename_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
+                   const std::string& new_name) {
   get_column_entry(context, table, column);
   retain_table_columns(context, table.name);
   follow_column_change(context, table, column, new_name);
   remove_error_position([&] {
-    run_sqlite_alteration(context, table.name, fmt::format("ALTER TABLE {} RENAME COLUMN {} TO {}", quote_identifier(table.name),
-                                                           quote_identifier(get_column_entry(context, table, column).name), quote_identifier(new_name)));
+    run_sqlite_alteration(context, table.name,
+                          fmt::format("ALTER TABLE {} RENAME COLUMN {} TO {}", quote_identifier(table.name),
+                                      quote_identifier(get_column_entry(context, table, column).name),
+                                      quote_identifier(new_name)));
   });
   CatalogEntry entry = get_column_entry(context, table, column);
   entry.name = new_name;
@@ -106,11 +120,13 @@ void rename_part(TransactionContext& context, const CatalogEntry& table, TokenCu
 }
 
 // `is_plain` means that SQLite could parse the statement up to here.
-void run_add_action(TransactionContext& context, const CatalogEntry& table, TokenCursor& cursor, bool is_plain) {
+void run_add_action(TransactionContext& context, const CatalogEntry& table, TokenCursor& cursor,
+                    bool is_plain) {
   if (cursor.peek_token().is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"}) ||
       (cursor.peek_token().is("EXCLUDE") && cursor.peek_token(1).is_any({"(", "USING"}))) {
     TokenRange range = skip_terms_until(cursor, {","});
-    const bool is_valid = !(cursor.get_token(range.end - 2).is("NOT") && cursor.get_token(range.end - 1).is("VALID"));
+    const bool is_valid =
+        !(cursor.get_token(range.end - 2).is("NOT") && cursor.get_token(range.end - 1).is("VALID"));
     if (!is_valid) range.end -= 2;
     return add_constraint(context, table.name, cursor.get_text(range), is_valid);
   }
@@ -120,7 +136,8 @@ void run_add_action(TransactionContext& context, const CatalogEntry& table, Toke
   const std::string column = cursor.read_name();
   skip_terms_until(cursor, {","});
   if (if_not_exists && context.schema.get_store().find_child(table.oid, kColumn, column)) return;
-  add_column(context, table, cursor.get_text(cursor.get_range_from(begin)), is_plain && !if_not_exists && cursor.is_at_end() ? cursor.get_text() : "");
+  add_column(context, table, cursor.get_text(cursor.get_range_from(begin)),
+             is_plain && !if_not_exists && cursor.is_at_end() ? cursor.get_text() : "");
 }
 
 void run_drop_action(TransactionContext& context, const CatalogEntry& table, TokenCursor& cursor) {
@@ -130,8 +147,10 @@ void run_drop_action(TransactionContext& context, const CatalogEntry& table, Tok
   const std::string name = cursor.read_name();
   const bool cascades = read_cascade(cursor);
   if (!is_constraint) {
-    if (!if_exists || context.schema.get_store().find_child(table.oid, kColumn, name)) drop_column(context, table, name, cascades);
-  } else if (StoredTable definition = load_stored_table(context, table.name); !if_exists || find_constraint(definition, name) != nullptr) {
+    if (!if_exists || context.schema.get_store().find_child(table.oid, kColumn, name))
+      drop_column(context, table, name, cascades);
+  } else if (StoredTable definition = load_stored_table(context, table.name);
+             !if_exists || find_constraint(definition, name) != nullptr) {
     drop_constraint(context, table.name, name, cascades);
   }
 }
@@ -150,9 +169,12 @@ void change_constraint_timing(TransactionContext& context, const CatalogEntry& t
   StoredTable definition = load_stored_table(context, table.name);
   StoredConstraint& key = get_constraint(definition, cursor.read_name());
   if (key.kind != ConstraintKind::kForeignKey)
-    throw SqlException(sqlstate::kWrongObjectType, fmt::format("constraint {} is not a foreign key constraint", quote_for_message(key.name)));
+    throw SqlException(
+        sqlstate::kWrongObjectType,
+        fmt::format("constraint {} is not a foreign key constraint", quote_for_message(key.name)));
   key.is_deferrable = !cursor.accept_sequence({"NOT", "DEFERRABLE"}) && cursor.accept_token("DEFERRABLE");
-  key.is_deferred = !cursor.accept_sequence({"INITIALLY", "IMMEDIATE"}) && cursor.accept_sequence({"INITIALLY", "DEFERRED"});
+  key.is_deferred = !cursor.accept_sequence({"INITIALLY", "IMMEDIATE"}) &&
+                    cursor.accept_sequence({"INITIALLY", "DEFERRED"});
   key.is_deferrable |= key.is_deferred;
   write_stored_table(context, definition);
 }
@@ -161,13 +183,15 @@ void change_constraint_timing(TransactionContext& context, const CatalogEntry& t
 bool accept_tuning_action(TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
   const Token& second = cursor.peek_token(1);
-  const bool is_tuning = (first.is_any({"SET", "RESET"}) && second.is("(")) || (first.is("SET") && second.is_any({"LOGGED", "WITHOUT"})) ||
+  const bool is_tuning = (first.is_any({"SET", "RESET"}) && second.is("(")) ||
+                         (first.is("SET") && second.is_any({"LOGGED", "WITHOUT"})) ||
                          first.is_any({"CLUSTER", "REPLICA"});
   if (is_tuning) skip_terms_until(cursor, {","});
   return is_tuning;
 }
 
-void run_table_action(TransactionContext& context, const CatalogEntry& table, TokenCursor& cursor, bool is_plain) {
+void run_table_action(TransactionContext& context, const CatalogEntry& table, TokenCursor& cursor,
+                      bool is_plain) {
   pin_constraint_names(context, table.name);
   if (cursor.accept_token("ADD")) {
     run_add_action(context, table, cursor, is_plain);
@@ -182,8 +206,11 @@ void run_table_action(TransactionContext& context, const CatalogEntry& table, To
   } else if (cursor.accept_token("ALTER")) {
     cursor.accept_token("COLUMN");
     alter_column(context, table, cursor.read_name(), cursor);
-  } else if (cursor.peek_token().is_any({"SET", "ENABLE", "DISABLE", "FORCE", "NO", "INHERIT", "ATTACH", "DETACH", "OF"})) {
-    cursor.throw_unsupported(cursor.get_index(), "ALTER TABLE ... " + to_upper(cursor.get_text({cursor.get_index(), cursor.get_index() + 2})));
+  } else if (cursor.peek_token().is_any(
+                 {"SET", "ENABLE", "DISABLE", "FORCE", "NO", "INHERIT", "ATTACH", "DETACH", "OF"})) {
+    cursor.throw_unsupported(
+        cursor.get_index(),
+        "ALTER TABLE ... " + to_upper(cursor.get_text({cursor.get_index(), cursor.get_index() + 2})));
   } else {
     cursor.throw_syntax_error();
   }
@@ -204,23 +231,28 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_token("ALTER");
   const Token& keyword = cursor.read_token();
   const bool if_exists = cursor.accept_sequence({"IF", "EXISTS"});
-  const bool has_only = cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"ADD", "DROP", "ALTER", "RENAME"}) && cursor.accept_token("ONLY");
+  const bool has_only = cursor.peek_token(1).is_identifier() &&
+                        !cursor.peek_token(1).is_any({"ADD", "DROP", "ALTER", "RENAME"}) &&
+                        cursor.accept_token("ONLY");
   const std::string name = read_qualified_name(cursor).get_stored_name();
   if (if_exists && !find_relation_entry(context, name)) return cursor.set_index(cursor.get_token_count());
   CatalogEntry relation = get_subject(context, keyword, name);
-  if (cursor.accept_sequence({"RENAME", "TO"})) return rename_relation(context, std::move(relation), cursor.read_name());
+  if (cursor.accept_sequence({"RENAME", "TO"}))
+    return rename_relation(context, std::move(relation), cursor.read_name());
   const uint32_t first_action_index = cursor.get_index();
   do {
     if (accept_owner_change(cursor) || accept_tuning_action(cursor)) continue;
     if (relation.kind == kTable) {
-      run_table_action(context, relation, cursor, !if_exists && !has_only && cursor.get_index() == first_action_index);
+      run_table_action(context, relation, cursor,
+                       !if_exists && !has_only && cursor.get_index() == first_action_index);
       relation = get_subject(context, keyword, name);
     } else if (keyword.is("SEQUENCE")) {
       apply_sequence_options(context, relation, cursor, /*is_new=*/false);
     } else if (keyword.is("TABLE")) {
       get_relation_entry(context, name, {kTable});
     } else {
-      cursor.throw_unsupported(cursor.get_index(), fmt::format("this form of ALTER {}", to_upper(keyword.text)));
+      cursor.throw_unsupported(cursor.get_index(),
+                               fmt::format("this form of ALTER {}", to_upper(keyword.text)));
     }
   } while (cursor.accept_token(","));
 }

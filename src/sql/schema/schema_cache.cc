@@ -1,5 +1,6 @@
 #include "sql/schema/schema_cache.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
 #include "base/sqlstate.h"
@@ -7,7 +8,6 @@
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "sqlite/authorizer.h"
-#include <absl/cleanup/cleanup.h>
 
 namespace quorate::sql {
 namespace {
@@ -75,7 +75,8 @@ const Table* SchemaCache::find_table(std::string_view name) {
     table.is_strict =
         table.view_sql.empty() && has_name(std::string_view(sql).substr(sql.rfind(')') + 1), "STRICT");
   }
-  const bool has_c_collation = sql.starts_with("CREATE TABLE") && sql.find(kCCollationSql) != std::string::npos;
+  const bool has_c_collation =
+      sql.starts_with("CREATE TABLE") && sql.find(kCCollationSql) != std::string::npos;
   const StoredTable stored = has_c_collation ? parse_stored_table(sql) : StoredTable();
   const auto is_key = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]) != 0; };
   const bool has_one_key_column = std::ranges::count_if(columns, is_key) == 1;
@@ -96,7 +97,8 @@ const Table* SchemaCache::find_table(std::string_view name) {
     TableColumn& column = table.columns.back();
     if (Token{.text = column.name}.is_any({"true", "false"})) column.sql_name = column_name;
     column.name = fold_stored_column_name(column.name, sql);
-    column.has_c_collation = has_c_collation && stored.columns.at(table.columns.size() - 1).collation_sql == kCCollationSql;
+    column.has_c_collation =
+        has_c_collation && stored.columns.at(table.columns.size() - 1).collation_sql == kCCollationSql;
     if (!is_rowid) continue;
     const std::optional<Type> key_type = find_rowid_type(sql);
     if (key_type) column.type = {*key_type};
@@ -218,7 +220,9 @@ const UserAccount* SchemaCache::find_user(const std::string& name) {
 
 std::vector<SchemaObject> SchemaCache::list_table_objects(const std::string& table) {
   std::vector<SchemaObject> objects;
-  for (const Row& row : connection_.run_query("SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE", {table})) {
+  for (const Row& row : connection_.run_query(
+           "SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE",
+           {table})) {
     if (!get_text(row[1]).starts_with(kInternalPrefix)) objects.push_back(make_schema_object(row));
   }
   return objects;
@@ -227,9 +231,12 @@ std::vector<SchemaObject> SchemaCache::list_table_objects(const std::string& tab
 const TableKeys& SchemaCache::get_table_keys(const std::string& name) {
   const std::string key = to_lower_case(name);
   if (const auto found = table_keys_.find(key); found != table_keys_.end()) return found->second;
-  const std::vector<Row> tables = connection_.run_query("SELECT tbl_name FROM sqlite_schema WHERE type IN ('table', 'index') AND name = ?1 COLLATE NOCASE", {key});
+  const std::vector<Row> tables = connection_.run_query(
+      "SELECT tbl_name FROM sqlite_schema WHERE type IN ('table', 'index') AND name = ?1 COLLATE NOCASE",
+      {key});
   TableKeys keys;
-  for (const SchemaObject& object : tables.empty() ? std::vector<SchemaObject>() : list_table_objects(get_text(tables[0][0]))) {
+  for (const SchemaObject& object :
+       tables.empty() ? std::vector<SchemaObject>() : list_table_objects(get_text(tables[0][0]))) {
     if (object.type == "table") {
       keys.table = parse_stored_table(object.sql);
       keys.name = split_stored_name(*this, keys.table.name).name;
@@ -237,7 +244,8 @@ const TableKeys& SchemaCache::get_table_keys(const std::string& name) {
     } else if (object.sql.starts_with("CREATE UNIQUE")) {
       StoredConstraint& index = keys.table.constraints.emplace_back(
           ConstraintKind::kUnique, split_stored_name(*this, fold_stored_name(object.name, object.sql)).name);
-      std::ranges::transform(parse_index_body(get_index_body(object.sql)).keys, std::back_inserter(index.columns), &IndexKey::column);
+      std::ranges::transform(parse_index_body(get_index_body(object.sql)).keys,
+                             std::back_inserter(index.columns), &IndexKey::column);
     }
   }
   return table_keys_[key] = std::move(keys);
@@ -248,7 +256,8 @@ const Catalog& SchemaCache::get_catalog() {
   return *catalog_;
 }
 
-std::shared_ptr<IndexedRows> SchemaCache::get_system_rows(const CatalogContext& context, const SystemTable& table) {
+std::shared_ptr<IndexedRows> SchemaCache::get_system_rows(const CatalogContext& context,
+                                                          const SystemTable& table) {
   if (!std::ranges::equal(context.settings, system_row_settings_)) {
     system_rows_.clear();
     system_row_settings_.assign(context.settings.begin(), context.settings.end());
@@ -272,9 +281,10 @@ void SchemaCache::load_enums() {
     const auto type = static_cast<Type>(entry.oid);
     const auto [definition, is_new] = enums_.try_emplace(type);
     definition->second.name = entry.name;
-    for (const CatalogEntry& label : store_.list_children(entry.oid)) definition->second.positions[label.name] = label.number;
-    if (is_new && sqlite3_create_collation(connection_.get_handle(), format_enum_name(type).c_str(), SQLITE_UTF8,
-                                           &definition->second, compare_labels) != SQLITE_OK) {
+    for (const CatalogEntry& label : store_.list_children(entry.oid))
+      definition->second.positions[label.name] = label.number;
+    if (is_new && sqlite3_create_collation(connection_.get_handle(), format_enum_name(type).c_str(),
+                                           SQLITE_UTF8, &definition->second, compare_labels) != SQLITE_OK) {
       enums_.erase(definition);
       throw std::bad_alloc();
     }

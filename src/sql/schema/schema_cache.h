@@ -5,11 +5,11 @@
 #include <map>
 
 #include "dialect/catalog/enums.h"
+#include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/schema.h"
 #include "sql/schema/catalog_store.h"
 #include "sql/schema/indexed_rows.h"
-#include "dialect/catalog/sequences.h"
-#include "dialect/schema.h"
 #include "sql/schema/table_traits.h"
 #include "sqlite/connection.h"
 
@@ -49,7 +49,8 @@ class SchemaCache final : public Schema {
   std::vector<std::vector<IndexColumn>> list_index_keys(const std::string& table) override;
   std::vector<SchemaObject> list_objects() override;
   std::string make_sequence_name() override;
-  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds, const std::string& name) override {
+  std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds,
+                                                 const std::string& name) override {
     return store_.find_entry(kinds, name);
   }
   const EnumType* find_enum(Type type) override;

@@ -38,13 +38,16 @@ std::string run_create_table_as(TransactionContext& context, const StatementPlan
   return format_command_tag("SELECT", insertion.run(arguments, nullptr));
 }
 
-void check_replacement_columns(std::span<const CatalogColumn> old_columns, std::span<const CatalogColumn> new_columns) {
-  if (new_columns.size() < old_columns.size()) throw SqlException(sqlstate::kInvalidTableDefinition, "cannot drop columns from view");
+void check_replacement_columns(std::span<const CatalogColumn> old_columns,
+                               std::span<const CatalogColumn> new_columns) {
+  if (new_columns.size() < old_columns.size())
+    throw SqlException(sqlstate::kInvalidTableDefinition, "cannot drop columns from view");
   for (size_t index = 0; index < old_columns.size(); ++index) {
     const CatalogColumn& column = old_columns[index];
     if (column.name == new_columns[index].name && column.type == new_columns[index].type) continue;
     throw SqlException(sqlstate::kInvalidTableDefinition,
-                       fmt::format("cannot change the name or the data type of view column {}", quote_for_message(column.name)));
+                       fmt::format("cannot change the name or the data type of view column {}",
+                                   quote_for_message(column.name)));
   }
 }
 
@@ -62,13 +65,21 @@ void create_or_replace_view(TransactionContext& context, StatementPlan& plan, To
 }
 
 // `text` is the statement without its options clause. Returns the command tag.
-std::string run_definition(TransactionContext& context, StatementPlan& plan, std::string_view text, std::span<const Value> parameters) {
+std::string run_definition(TransactionContext& context, StatementPlan& plan, std::string_view text,
+                           std::span<const Value> parameters) {
   using Handler = void (*)(TransactionContext&, TokenCursor&);
-  static const std::map<std::string_view, Handler> kHandlers = {
-      {"ALTER TABLE", alter_relation},   {"ALTER VIEW", alter_relation}, {"ALTER INDEX", alter_relation},
-      {"ALTER SEQUENCE", alter_relation}, {"CREATE SEQUENCE", create_sequence}, {"CREATE SCHEMA", create_schema},
-      {"ALTER SCHEMA", alter_schema},    {"CREATE TYPE", create_enum},   {"ALTER TYPE", alter_enum},
-      {"CREATE EXTENSION", create_extension}, {"COMMENT", set_comment},  {"TRUNCATE TABLE", truncate_tables}};
+  static const std::map<std::string_view, Handler> kHandlers = {{"ALTER TABLE", alter_relation},
+                                                                {"ALTER VIEW", alter_relation},
+                                                                {"ALTER INDEX", alter_relation},
+                                                                {"ALTER SEQUENCE", alter_relation},
+                                                                {"CREATE SEQUENCE", create_sequence},
+                                                                {"CREATE SCHEMA", create_schema},
+                                                                {"ALTER SCHEMA", alter_schema},
+                                                                {"CREATE TYPE", create_enum},
+                                                                {"ALTER TYPE", alter_enum},
+                                                                {"CREATE EXTENSION", create_extension},
+                                                                {"COMMENT", set_comment},
+                                                                {"TRUNCATE TABLE", truncate_tables}};
   const std::string& verb = plan.get_parsed().verb;
   TokenCursor cursor(text);
   if (const auto handler = kHandlers.find(verb); handler != kHandlers.end() || verb.starts_with("DROP")) {
@@ -208,9 +219,11 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
     }
     context.schema.clear();
     if (procedure != nullptr)
-      record_existence(context, ObjectKind::kProcedure, procedure->name, context.schema.find_procedure(procedure->name) != nullptr);
+      record_existence(context, ObjectKind::kProcedure, procedure->name,
+                       context.schema.find_procedure(procedure->name) != nullptr);
     if (user != nullptr && user->name != kAdminUser)
-      record_existence(context, ObjectKind::kUser, user->name, context.schema.find_user(user->name) != nullptr);
+      record_existence(context, ObjectKind::kUser, user->name,
+                       context.schema.find_user(user->name) != nullptr);
     context.rows.end_statement();
   });
   return tag;

@@ -19,15 +19,17 @@ using enum ObjectKind;
 int64_t read_integer(TokenCursor& cursor) {
   const bool is_negative = !cursor.accept_token("+") && cursor.accept_token("-");
   int64_t integer = 0;
-  if (!parse_number(fmt::format("{}{}", is_negative ? "-" : "", cursor.peek_token().text), integer)) cursor.throw_syntax_error();
+  if (!parse_number(fmt::format("{}{}", is_negative ? "-" : "", cursor.peek_token().text), integer))
+    cursor.throw_syntax_error();
   cursor.read_token();
   return integer;
 }
 
 void check_in_range(int64_t value, Type type) {
   if (value < 1 || value > get_max_integer(type)) {
-    throw SqlException(sqlstate::kNumericValueOutOfRange,
-                       fmt::format("a sequence of type {} cannot start at {}", format_type_name({type}), value));
+    throw SqlException(
+        sqlstate::kNumericValueOutOfRange,
+        fmt::format("a sequence of type {} cannot start at {}", format_type_name({type}), value));
   }
 }
 
@@ -38,11 +40,13 @@ void read_owner(TransactionContext& context, CatalogEntry& sequence, TokenCursor
   context.schema.get_store().remove_entry(sequence);
   sequence.parent_oid = sequence.number = 0;
   if (cursor.accept_token("NONE")) return;
-  const QualifiedName name = cursor.peek_token(3).is(".") ? read_qualified_name(cursor) : QualifiedName{.name = cursor.read_name()};
+  const QualifiedName name =
+      cursor.peek_token(3).is(".") ? read_qualified_name(cursor) : QualifiedName{.name = cursor.read_name()};
   cursor.expect_token(".");
   const CatalogEntry table = get_relation_entry(context, name.get_stored_name(), {kTable});
   if (!equals_ignoring_case(name.schema, split_stored_name(context.schema, sequence.name).schema))
-    throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to");
+    throw SqlException(sqlstate::kObjectNotInPrerequisiteState,
+                       "sequence must be in same schema as table it is linked to");
   sequence.parent_oid = table.oid;
   sequence.number = get_column_entry(context, table, cursor.read_name()).number;
 }
@@ -52,7 +56,8 @@ bool read_fixed_option(TokenCursor& cursor, std::optional<int64_t>& max_value) {
   const uint32_t index = cursor.get_index();
   if (cursor.accept_token("INCREMENT") || cursor.accept_token("MINVALUE")) {
     cursor.accept_token("BY");
-    if (read_integer(cursor) != 1) cursor.throw_unsupported(index, to_upper(cursor.get_token(index).text) + " other than 1");
+    if (read_integer(cursor) != 1)
+      cursor.throw_unsupported(index, to_upper(cursor.get_token(index).text) + " other than 1");
   } else if (cursor.accept_token("MAXVALUE")) {
     max_value = read_integer(cursor);
   } else if (cursor.accept_token("CACHE")) {
@@ -70,11 +75,13 @@ bool draws_from(std::string_view sql, const CatalogEntry& sequence) {
          std::ranges::count(list_drawn_sequences(sql), to_lower(sequence.name)) != 0;
 }
 
-std::string replace_sequence_name(std::string_view sql, const CatalogEntry& sequence, const QualifiedName& new_name) {
+std::string replace_sequence_name(std::string_view sql, const CatalogEntry& sequence,
+                                  const QualifiedName& new_name) {
   const TokenCursor cursor(sql);
   std::vector<TextEdit> edits;
   for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
-    if (cursor.get_token(index).kind == TokenKind::kString && cursor.get_token(index - 2).is_any({"nextval", "setval"}) &&
+    if (cursor.get_token(index).kind == TokenKind::kString &&
+        cursor.get_token(index - 2).is_any({"nextval", "setval"}) &&
         draws_from(fmt::format("nextval({})", cursor.get_token(index).text), sequence))
       edits.push_back({{index, index + 1}, quote_literal(new_name.format_text())});
   }
@@ -87,14 +94,18 @@ void create_sequence(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"CREATE", "SEQUENCE"});
   const bool if_not_exists = cursor.accept_sequence({"IF", "NOT", "EXISTS"});
   const QualifiedName name = read_qualified_name(cursor);
-  if (if_not_exists && find_relation_entry(context, name.get_stored_name())) return cursor.set_index(cursor.get_token_count());
+  if (if_not_exists && find_relation_entry(context, name.get_stored_name()))
+    return cursor.set_index(cursor.get_token_count());
   check_relation_name_free(context, name);
-  CatalogEntry sequence{.kind = kSequence, .name = name.get_stored_name(), .source = context.schema.make_sequence_name()};
+  CatalogEntry sequence{
+      .kind = kSequence, .name = name.get_stored_name(), .source = context.schema.make_sequence_name()};
   set_sequence_options(sequence, {});
-  apply_sequence_options(context, context.schema.get_store().add_entry(std::move(sequence)), cursor, /*is_new=*/true);
+  apply_sequence_options(context, context.schema.get_store().add_entry(std::move(sequence)), cursor,
+                         /*is_new=*/true);
 }
 
-void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, TokenCursor& cursor, bool is_new) {
+void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, TokenCursor& cursor,
+                            bool is_new) {
   SequenceOptions options = get_sequence_options(sequence);
   bool restarts = false;
   std::optional<int64_t> restart_value;
@@ -111,12 +122,14 @@ void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, 
       restarts |= is_new && options.start != 1;
     } else if (cursor.accept_token("RESTART")) {
       restarts = true;
-      if (cursor.accept_token("WITH") || cursor.peek_token().kind == TokenKind::kNumber) restart_value = read_integer(cursor);
+      if (cursor.accept_token("WITH") || cursor.peek_token().kind == TokenKind::kNumber)
+        restart_value = read_integer(cursor);
     } else if (cursor.accept_sequence({"OWNED", "BY"})) {
       read_owner(context, sequence, cursor);
     } else if (cursor.accept_sequence({"SEQUENCE", "NAME"})) {
       const QualifiedName name = read_qualified_name(cursor);
-      if (!equals_ignoring_case(name.get_stored_name(), sequence.name)) check_relation_name_free(context, name);
+      if (!equals_ignoring_case(name.get_stored_name(), sequence.name))
+        check_relation_name_free(context, name);
       sequence.name = name.get_stored_name();
     } else if (!read_fixed_option(cursor, max_value)) {
       break;
@@ -132,7 +145,8 @@ void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, 
 }
 
 void configure_identity(TransactionContext& context, const CatalogEntry& column, std::string_view options) {
-  std::vector<CatalogEntry> sequences = context.schema.get_store().list_children(column.parent_oid, kSequence);
+  std::vector<CatalogEntry> sequences =
+      context.schema.get_store().list_children(column.parent_oid, kSequence);
   std::erase_if(sequences, [&](const CatalogEntry& sequence) { return sequence.number != column.number; });
   sequences.back().properties[property::kIdentity];
   TokenCursor cursor(options);
@@ -145,7 +159,8 @@ void configure_identity(TransactionContext& context, const CatalogEntry& column,
 
 std::optional<CatalogEntry> find_identity_sequence(TransactionContext& context, const CatalogEntry& column) {
   for (CatalogEntry& sequence : context.schema.get_store().list_children(column.parent_oid, kSequence)) {
-    if (sequence.number == column.number && sequence.has_property(property::kIdentity)) return std::move(sequence);
+    if (sequence.number == column.number && sequence.has_property(property::kIdentity))
+      return std::move(sequence);
   }
   return std::nullopt;
 }
@@ -156,9 +171,11 @@ void restart_sequence(TransactionContext& context, const CatalogEntry& sequence,
   write_sequence_states(context, {{sequence.source, {context.schema.make_sequence_name(), value - 1}}});
 }
 
-void rename_sequence_references(TransactionContext& context, const CatalogEntry& sequence, const QualifiedName& new_name) {
+void rename_sequence_references(TransactionContext& context, const CatalogEntry& sequence,
+                                const QualifiedName& new_name) {
   for (const SchemaObject& object : context.schema.list_objects()) {
-    if (const std::string sql = replace_sequence_name(object.sql, sequence, new_name); sql != object.sql) store_definition(context, object, sql);
+    if (const std::string sql = replace_sequence_name(object.sql, sequence, new_name); sql != object.sql)
+      store_definition(context, object, sql);
   }
   for (CatalogEntry& entry : context.schema.get_store().list_entries()) {
     const std::string source = replace_sequence_name(entry.source, sequence, new_name);
@@ -166,8 +183,8 @@ void rename_sequence_references(TransactionContext& context, const CatalogEntry&
   }
 }
 
-void release_sequence(TransactionContext& context, const CatalogEntry& sequence, std::string_view change, bool cascades,
-                      const CatalogEntry* dropped_owner) {
+void release_sequence(TransactionContext& context, const CatalogEntry& sequence, std::string_view change,
+                      bool cascades, const CatalogEntry* dropped_owner) {
   for (const SchemaObject& object : context.schema.list_objects()) {
     const bool may_draw = object.sql.find("nextval") != std::string::npos && object.type != "trigger";
     if (!may_draw || !draws_from(object.sql, sequence)) continue;
@@ -179,7 +196,9 @@ void release_sequence(TransactionContext& context, const CatalogEntry& sequence,
     const CatalogEntry table = get_relation_entry(context, object.name, {kTable});
     for (const StoredColumn& column : parse_stored_table(object.sql).columns) {
       if (!draws_from(column.default_sql, sequence)) continue;
-      if (dropped_owner != nullptr && (dropped_owner->oid == table.oid || dropped_owner->oid == get_column_entry(context, table, column.name).oid))
+      if (dropped_owner != nullptr &&
+          (dropped_owner->oid == table.oid ||
+           dropped_owner->oid == get_column_entry(context, table, column.name).oid))
         continue;
       if (!cascades) throw_dependent_error(change, object.type, object.name);
       set_column_default(context, table, column.name, "");

@@ -42,12 +42,14 @@ std::string format_column_assignment(TransactionContext& context, const Table& t
   return is_null ? "" : fmt::format("{} = {}", name, value);
 }
 
-void complete_added_column(TransactionContext& context, const SchemaObject& old_table, std::span<const ForeignKey> earlier_keys,
-                           const std::string& constraints) {
+void complete_added_column(TransactionContext& context, const SchemaObject& old_table,
+                           std::span<const ForeignKey> earlier_keys, const std::string& constraints) {
   const std::string& name = old_table.name;
   check_new_object(context, old_table);
-  if (const std::string assignment = format_column_assignment(context, *context.schema.find_table(name)); !assignment.empty())
-    run_unchecked_write(context, fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {}", quote_identifier(name), assignment));
+  if (const std::string assignment = format_column_assignment(context, *context.schema.find_table(name));
+      !assignment.empty())
+    run_unchecked_write(
+        context, fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {}", quote_identifier(name), assignment));
   check_added_column(context, old_table);
   if (!constraints.empty()) append_constraints(context, name, constraints);
   check_foreign_keys(context, name, earlier_keys);
@@ -59,11 +61,12 @@ void complete_added_column(TransactionContext& context, const SchemaObject& old_
 
 // SQLite knows no key or sequence by its name. Returns false if IF NOT EXISTS skips the statement.
 bool check_created_name(TransactionContext& context, const Translation& translation) {
-  const std::optional<CatalogEntry> entry =
-      context.schema.get_store().find_entry({ObjectKind::kKey, ObjectKind::kSequence}, translation.created_name);
+  const std::optional<CatalogEntry> entry = context.schema.get_store().find_entry(
+      {ObjectKind::kKey, ObjectKind::kSequence}, translation.created_name);
   if (!entry || context.inputs.is_import()) return true;
   if (translation.is_conditional) return false;
-  throw SqlException(sqlstate::kDuplicateTable, fmt::format("relation {} already exists", quote_for_message(entry->name)));
+  throw SqlException(sqlstate::kDuplicateTable,
+                     fmt::format("relation {} already exists", quote_for_message(entry->name)));
 }
 
 }  // namespace
@@ -71,7 +74,8 @@ bool check_created_name(TransactionContext& context, const Translation& translat
 bool create_object(TransactionContext& context, StatementPlan& plan) {
   const size_t earlier_count = context.schema.list_objects().size();
   CompiledStatement& statement = plan.compile(context);
-  if (plan.get_parsed().verb != "CREATE TRIGGER" && !check_created_name(context, statement.get_translation())) return false;
+  if (plan.get_parsed().verb != "CREATE TRIGGER" && !check_created_name(context, statement.get_translation()))
+    return false;
   statement.run({}, nullptr);
   const std::vector<SchemaObject> objects = context.schema.list_objects();
   if (objects.size() == earlier_count) return false;
@@ -100,7 +104,8 @@ void run_sqlite_alteration(TransactionContext& context, const std::string& table
   context.schema.clear();
   check.check_result();
   // After RENAME TO, find_table may return a built-in table of the old name.
-  if (!context.schema.list_table_objects(table).empty() && context.schema.find_table(table)->columns.size() > column_count)
+  if (!context.schema.list_table_objects(table).empty() &&
+      context.schema.find_table(table)->columns.size() > column_count)
     complete_added_column(context, object, earlier_keys, statement.get_translation().added_constraints);
 }
 

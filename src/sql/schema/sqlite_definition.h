@@ -6,11 +6,12 @@
 
 namespace quorate::sql {
 
-// Runs CREATE TABLE, INDEX, VIEW or TRIGGER, and records the new object in the catalog. Returns false if IF NOT
-// EXISTS skips it. An object that OR REPLACE names must not exist.
+// Runs CREATE TABLE, INDEX, VIEW or TRIGGER, and records the new object in the catalog. Returns false if IF
+// NOT EXISTS skips it. An object that OR REPLACE names must not exist.
 bool create_object(TransactionContext& context, StatementPlan& plan);
 
-// Runs an ALTER TABLE of `table` with one action: ADD COLUMN, DROP COLUMN or RENAME. The caller updates the catalog.
+// Runs an ALTER TABLE of `table` with one action: ADD COLUMN, DROP COLUMN or RENAME. The caller updates the
+// catalog.
 void run_sqlite_alteration(TransactionContext& context, const std::string& table, const std::string& text);
 
 // Drops `object` without regard to its dependents. The caller updates the catalog.

@@ -21,24 +21,30 @@
 namespace quorate::sql {
 namespace {
 
-[[noreturn]] void throw_column_error(const char* code, const CatalogEntry& table, const std::string& column, std::string_view problem) {
-  throw SqlException(code, fmt::format("column {} of relation {} {}", quote_for_message(column), quote_for_message(table.name), problem));
+[[noreturn]] void throw_column_error(const char* code, const CatalogEntry& table, const std::string& column,
+                                     std::string_view problem) {
+  throw SqlException(code, fmt::format("column {} of relation {} {}", quote_for_message(column),
+                                       quote_for_message(table.name), problem));
 }
 
 std::string describe_alteration(const CatalogEntry& table, const std::string& column) {
   return fmt::format(R"(alter column "{}" of table "{}")", column, table.name);
 }
 
-DeclaredType get_column_type(TransactionContext& context, const CatalogEntry& table, const std::string& column) {
+DeclaredType get_column_type(TransactionContext& context, const CatalogEntry& table,
+                             const std::string& column) {
   return find_by_name(context.schema.find_table(table.name)->columns, column)->type;
 }
 
-void store_default(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry, const std::string& default_sql) {
+void store_default(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry,
+                   const std::string& default_sql) {
   StoredTable definition = load_stored_table(context, table.name);
   StoredColumn& column = *find_by_name(definition.columns, entry.name);
-  if (!column.generated_sql.empty()) throw_column_error(sqlstate::kSyntaxError, table, entry.name, "is a generated column");
+  if (!column.generated_sql.empty())
+    throw_column_error(sqlstate::kSyntaxError, table, entry.name, "is a generated column");
   // The translation of a trigger has a copy of the default in place of the keyword DEFAULT.
-  const std::string old_default = find_by_name(context.schema.find_table(table.name)->columns, entry.name)->default_expression;
+  const std::string old_default =
+      find_by_name(context.schema.find_table(table.name)->columns, entry.name)->default_expression;
   std::vector<SchemaObject> triggers = list_column_users(context, table.name, entry.name);
   std::erase_if(triggers, [&](const SchemaObject& object) {
     return !find_trigger_targets(object, table.name).is_written || !may_contain_default(object, old_default);
@@ -51,12 +57,14 @@ void store_default(TransactionContext& context, const CatalogEntry& table, const
   retranslate_objects(context, triggers, describe_alteration(table, entry.name));
 }
 
-void change_nullability(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry, bool is_not_null) {
+void change_nullability(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry,
+                        bool is_not_null) {
   StoredTable definition = load_stored_table(context, table.name);
   StoredColumn& column = *find_by_name(definition.columns, entry.name);
   if (is_not_null) {
     check_no_nulls(context, table.name, entry.name);
-  } else if (const StoredConstraint* key = definition.find_primary_key(); key != nullptr && key->has_column(entry.name)) {
+  } else if (const StoredConstraint* key = definition.find_primary_key();
+             key != nullptr && key->has_column(entry.name)) {
     throw_column_error(sqlstate::kInvalidTableDefinition, table, entry.name, "is in a primary key");
   } else if (find_identity_sequence(context, entry)) {
     throw_column_error(sqlstate::kSyntaxError, table, entry.name, "is an identity column");
@@ -65,7 +73,9 @@ void change_nullability(TransactionContext& context, const CatalogEntry& table, 
   column.not_null_sql = is_not_null ? "NOT NULL" : "";
   write_stored_table(context, definition);
   // A translation omits NULLS LAST for a NOT NULL column.
-  if (!is_not_null) retranslate_objects(context, list_column_users(context, table.name, entry.name), describe_alteration(table, entry.name));
+  if (!is_not_null)
+    retranslate_objects(context, list_column_users(context, table.name, entry.name),
+                        describe_alteration(table, entry.name));
 }
 
 // Reads ALWAYS or BY DEFAULT.
@@ -75,20 +85,27 @@ bool read_identity_kind(TokenCursor& cursor) {
   return false;
 }
 
-void add_identity(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry, TokenCursor& cursor) {
+void add_identity(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry,
+                  TokenCursor& cursor) {
   const bool is_always = read_identity_kind(cursor);
   if (!cursor.accept_sequence({"AS", "IDENTITY"})) cursor.throw_syntax_error();
   const uint32_t options_begin = cursor.get_index();
   if (cursor.peek_token().is("(")) cursor.skip_parentheses();
   const TableColumn column = *find_by_name(context.schema.find_table(table.name)->columns, entry.name);
   if (!is_integer_type(column.type.type))
-    throw_column_error(sqlstate::kDatatypeMismatch, table, entry.name, "needs an integer type to be an identity column");
+    throw_column_error(sqlstate::kDatatypeMismatch, table, entry.name,
+                       "needs an integer type to be an identity column");
   StoredTable definition = load_stored_table(context, table.name);
   if (!column.is_not_null || !find_by_name(definition.columns, entry.name)->default_sql.empty())
-    throw_column_error(sqlstate::kObjectNotInPrerequisiteState, table, entry.name, "must be NOT NULL and have no default before identity can be added");
+    throw_column_error(sqlstate::kObjectNotInPrerequisiteState, table, entry.name,
+                       "must be NOT NULL and have no default before identity can be added");
   ColumnSequence sequence = make_column_sequence(context.schema, table.name, entry.name);
   sequence.is_always = is_always;
-  CatalogEntry sequence_entry{.kind = ObjectKind::kSequence, .parent_oid = table.oid, .name = sequence.name, .number = entry.number, .source = sequence.counter};
+  CatalogEntry sequence_entry{.kind = ObjectKind::kSequence,
+                              .parent_oid = table.oid,
+                              .name = sequence.name,
+                              .number = entry.number,
+                              .source = sequence.counter};
   set_sequence_options(sequence_entry, {column.type.type});
   context.schema.get_store().add_entry(std::move(sequence_entry));
   store_default(context, table, entry, format_sequence_call(sequence, column.type.type));
@@ -96,30 +113,39 @@ void add_identity(TransactionContext& context, const CatalogEntry& table, const 
 }
 
 // Reads a list of SET GENERATED, SET with an option of a sequence, and RESTART.
-void alter_identity(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry, TokenCursor& cursor) {
+void alter_identity(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry,
+                    TokenCursor& cursor) {
   while (cursor.accept_token("SET") || cursor.peek_token().is("RESTART")) {
     const std::optional<CatalogEntry> sequence = find_identity_sequence(context, entry);
-    if (!sequence) throw_column_error(sqlstate::kObjectNotInPrerequisiteState, table, entry.name, "is not an identity column");
+    if (!sequence)
+      throw_column_error(sqlstate::kObjectNotInPrerequisiteState, table, entry.name,
+                         "is not an identity column");
     if (!cursor.accept_token("GENERATED")) {
       apply_sequence_options(context, *sequence, cursor, /*is_new=*/false);
       continue;
     }
-    store_default(context, table, entry, format_sequence_call({sequence->source, sequence->name, read_identity_kind(cursor)},
-                                                              get_column_type(context, table, entry.name).type));
+    store_default(context, table, entry,
+                  format_sequence_call({sequence->source, sequence->name, read_identity_kind(cursor)},
+                                       get_column_type(context, table, entry.name).type));
   }
 }
 
-void drop_identity(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry, bool if_exists) {
+void drop_identity(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry,
+                   bool if_exists) {
   const std::optional<CatalogEntry> sequence = find_identity_sequence(context, entry);
   if (!sequence && if_exists) return;
-  if (!sequence) throw_column_error(sqlstate::kObjectNotInPrerequisiteState, table, entry.name, "is not an identity column");
+  if (!sequence)
+    throw_column_error(sqlstate::kObjectNotInPrerequisiteState, table, entry.name,
+                       "is not an identity column");
   store_default(context, table, entry, "");
   release_sequence(context, *sequence, describe_alteration(table, entry.name), /*cascades=*/false);
   context.schema.get_store().remove_entry(*sequence);
 }
 
-void drop_dependents(TransactionContext& context, const CatalogEntry& table, const std::string& column, const std::string& change, bool cascades) {
-  for (const SchemaObject& object : cascades ? list_column_users(context, table.name, column) : std::vector<SchemaObject>())
+void drop_dependents(TransactionContext& context, const CatalogEntry& table, const std::string& column,
+                     const std::string& change, bool cascades) {
+  for (const SchemaObject& object :
+       cascades ? list_column_users(context, table.name, column) : std::vector<SchemaObject>())
     drop_dependent_object(context, object);
   for (const StoredColumn& other : load_stored_table(context, table.name).columns) {
     if (!reads_column(other.generated_sql, column)) continue;
@@ -130,19 +156,22 @@ void drop_dependents(TransactionContext& context, const CatalogEntry& table, con
   for (const auto& [child, key] : list_key_references(context, table.name)) {
     if (std::ranges::none_of(key.referenced_columns, is_column)) continue;
     // A key that also leads from the column is dropped with it.
-    if (!cascades && !(equals_ignoring_case(child, table.name) && key.has_column(column))) throw_dependent_error(change, "table", child);
+    if (!cascades && !(equals_ignoring_case(child, table.name) && key.has_column(column)))
+      throw_dependent_error(change, "table", child);
     drop_constraint(context, child, key.name, /*cascades=*/false);
   }
 }
 
 }  // namespace
 
-std::vector<SchemaObject> list_column_indexes(TransactionContext& context, const CatalogEntry& table, const std::string& column) {
+std::vector<SchemaObject> list_column_indexes(TransactionContext& context, const CatalogEntry& table,
+                                              const std::string& column) {
   std::vector<SchemaObject> indexes = context.schema.list_table_objects(table.name);
   std::erase_if(indexes, [&](const SchemaObject& index) {
     if (index.type != "index" || index.sql.empty()) return true;
     // Only the source has the included columns.
-    const std::string source = context.schema.get_store().find_child(table.oid, ObjectKind::kIndex, index.name).value().source;
+    const std::string source =
+        context.schema.get_store().find_child(table.oid, ObjectKind::kIndex, index.name).value().source;
     return !parse_index_body(source.empty() ? get_index_body(index.sql) : source).reads_column(column);
   });
   return indexes;
@@ -150,7 +179,8 @@ std::vector<SchemaObject> list_column_indexes(TransactionContext& context, const
 
 StoredColumn translate_column(TransactionContext& context, const std::string& table, std::string_view text) {
   const std::string prefix = fmt::format("ALTER TABLE {} ADD ", quote_identifier(table));
-  const std::string sql = translate_generated_definition(context, fmt::format("{}quorate_column {}", prefix, text)).text;
+  const std::string sql =
+      translate_generated_definition(context, fmt::format("{}quorate_column {}", prefix, text)).text;
   return parse_table_element(std::string_view(sql).substr(prefix.size())).columns.at(0);
 }
 
@@ -163,17 +193,21 @@ void replace_default(StoredColumn& column, const CatalogEntry& entry, std::strin
     column.missing_sql = is_constant && !column.default_sql.empty() ? column.default_sql : "NULL";
   }
   column.default_sql = std::move(default_sql);
-  if (column.missing_sql == (column.default_sql.empty() ? "NULL" : column.default_sql)) column.missing_sql.clear();
+  if (column.missing_sql == (column.default_sql.empty() ? "NULL" : column.default_sql))
+    column.missing_sql.clear();
 }
 
-void add_column(TransactionContext& context, const CatalogEntry& table, std::string_view definition, std::string_view statement) {
+void add_column(TransactionContext& context, const CatalogEntry& table, std::string_view definition,
+                std::string_view statement) {
   const std::string column = TokenCursor(definition).read_name();
   if (context.schema.get_store().find_child(table.oid, ObjectKind::kColumn, column))
     throw_column_error(sqlstate::kDuplicateColumn, table, column, "already exists");
   follow_column_change(context, table, column, "");
   if (statement.empty()) {
     remove_error_position([&] {
-      run_sqlite_alteration(context, table.name, fmt::format("ALTER TABLE {} ADD COLUMN {}", quote_identifier(table.name), definition));
+      run_sqlite_alteration(
+          context, table.name,
+          fmt::format("ALTER TABLE {} ADD COLUMN {}", quote_identifier(table.name), definition));
     });
   } else {
     run_sqlite_alteration(context, table.name, std::string(statement));
@@ -181,18 +215,22 @@ void add_column(TransactionContext& context, const CatalogEntry& table, std::str
   record_added_column(context, table.name, definition);
 }
 
-void drop_column(TransactionContext& context, const CatalogEntry& table, const std::string& column, bool cascades) {
+void drop_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
+                 bool cascades) {
   const CatalogEntry entry = get_column_entry(context, table, column);
   const std::string change = fmt::format(R"(drop column "{}" of table "{}")", entry.name, table.name);
-  const std::string text = fmt::format("ALTER TABLE {} DROP COLUMN {}", quote_identifier(table.name), quote_identifier(column));
+  const std::string text =
+      fmt::format("ALTER TABLE {} DROP COLUMN {}", quote_identifier(table.name), quote_identifier(column));
   retain_table_columns(context, table.name);
   drop_dependents(context, table, entry.name, change, cascades);
   // A trigger that needs one of the constraints compiles only while that exists.
   const AlterationCheck check(context, load_table_object(context, table.name), text);
   for (const CatalogEntry& child : context.schema.get_store().list_children(table.oid)) {
-    if (child.kind == ObjectKind::kSequence && child.number == entry.number) release_sequence(context, child, change, cascades, &entry);
+    if (child.kind == ObjectKind::kSequence && child.number == entry.number)
+      release_sequence(context, child, change, cascades, &entry);
   }
-  for (const SchemaObject& index : list_column_indexes(context, table, column)) run_sqlite_drop(context, index);
+  for (const SchemaObject& index : list_column_indexes(context, table, column))
+    run_sqlite_drop(context, index);
   for (const StoredConstraint& constraint : load_stored_table(context, table.name).constraints) {
     if (constraint.has_column(column)) drop_constraint(context, table.name, constraint.name, cascades);
   }
@@ -203,7 +241,8 @@ void drop_column(TransactionContext& context, const CatalogEntry& table, const s
   context.schema.get_store().synchronize_relation(table.name);
 }
 
-void alter_column(TransactionContext& context, const CatalogEntry& table, const std::string& column, TokenCursor& cursor) {
+void alter_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
+                  TokenCursor& cursor) {
   const CatalogEntry entry = get_column_entry(context, table, column);
   if (cursor.accept_sequence({"SET", "DEFAULT"})) {
     const std::string_view source = cursor.get_text(skip_terms_until(cursor, {","}));
@@ -218,36 +257,51 @@ void alter_column(TransactionContext& context, const CatalogEntry& table, const 
   } else if (cursor.accept_token("TYPE") || cursor.accept_sequence({"SET", "DATA", "TYPE"})) {
     const std::string_view type = cursor.get_text(skip_terms_until(cursor, {",", "USING"}));
     if (type.empty()) cursor.throw_syntax_error();
-    change_column_type(context, table, entry, type, cursor.accept_token("USING") ? cursor.get_text(skip_terms_until(cursor, {","})) : "");
+    change_column_type(context, table, entry, type,
+                       cursor.accept_token("USING") ? cursor.get_text(skip_terms_until(cursor, {","})) : "");
   } else if (cursor.accept_sequence({"ADD", "GENERATED"})) {
     add_identity(context, table, entry, cursor);
   } else if (cursor.accept_sequence({"DROP", "IDENTITY"})) {
     drop_identity(context, table, entry, cursor.accept_sequence({"IF", "EXISTS"}));
-  } else if (cursor.peek_token().is_any({"SET", "RESET"}) && cursor.peek_token(1).is_any({"STATISTICS", "STORAGE", "COMPRESSION", "("})) {
+  } else if (cursor.peek_token().is_any({"SET", "RESET"}) &&
+             cursor.peek_token(1).is_any({"STATISTICS", "STORAGE", "COMPRESSION", "("})) {
     skip_terms_until(cursor, {","});  // These tune PostgreSQL's storage and planner.
   } else if (cursor.peek_token(1).is("EXPRESSION")) {
-    cursor.throw_unsupported(cursor.get_index(), "changing a generation expression", "Drop the column, and add it again.");
+    cursor.throw_unsupported(cursor.get_index(), "changing a generation expression",
+                             "Drop the column, and add it again.");
   } else {
     if (!cursor.peek_token().is_any({"SET", "RESTART"})) cursor.throw_syntax_error();
     alter_identity(context, table, entry, cursor);
   }
 }
 
-void set_column_default(TransactionContext& context, const CatalogEntry& table, const std::string& column, std::string_view source) {
+void set_column_default(TransactionContext& context, const CatalogEntry& table, const std::string& column,
+                        std::string_view source) {
   const CatalogEntry entry = get_column_entry(context, table, column);
-  if (find_identity_sequence(context, entry)) throw_column_error(sqlstate::kSyntaxError, table, column, "is an identity column");
+  if (find_identity_sequence(context, entry))
+    throw_column_error(sqlstate::kSyntaxError, table, column, "is an identity column");
   const std::string type = format_written_type(context.schema, get_column_type(context, table, column));
   const bool is_name = TokenCursor(source).get_token_count() == 1;
-  store_default(context, table, entry,
-                source.empty() ? "" : translate_column(context, table.name, fmt::format(fmt::runtime(is_name ? "{} DEFAULT {}" : "{} DEFAULT ({}\n)"), type, source)).default_sql);
+  store_default(
+      context, table, entry,
+      source.empty()
+          ? ""
+          : translate_column(
+                context, table.name,
+                fmt::format(fmt::runtime(is_name ? "{} DEFAULT {}" : "{} DEFAULT ({}\n)"), type, source))
+                .default_sql);
   record_source(context, entry, source);
 }
 
 void check_no_nulls(TransactionContext& context, const std::string& table, const std::string& column) {
-  if (context.connection.run_query(fmt::format("SELECT 1 FROM {} WHERE {} IS NULL LIMIT 1", quote_identifier(table), quote_identifier(column))).empty())
+  if (context.connection
+          .run_query(fmt::format("SELECT 1 FROM {} WHERE {} IS NULL LIMIT 1", quote_identifier(table),
+                                 quote_identifier(column)))
+          .empty())
     return;
   Error error{.sqlstate = sqlstate::kNotNullViolation,
-              .message = fmt::format("column {} of relation {} contains null values", quote_for_message(column), quote_for_message(table))};
+              .message = fmt::format("column {} of relation {} contains null values",
+                                     quote_for_message(column), quote_for_message(table))};
   error.table = table;
   error.column = column;
   throw SqlException(std::move(error));

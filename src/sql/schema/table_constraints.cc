@@ -23,20 +23,24 @@ void check_table_compiles(TransactionContext& context, StoredTable table, const 
   for (const std::string& name : added.columns) {
     const StoredColumn* column = find_by_name(table.columns, name);
     if (column == nullptr)
-      throw SqlException(sqlstate::kUndefinedColumn, fmt::format("column {} named in key does not exist", quote_for_message(name)));
+      throw SqlException(sqlstate::kUndefinedColumn,
+                         fmt::format("column {} named in key does not exist", quote_for_message(name)));
     if (added.is_key() && parse_declared_type(column->type_sql).type == Type::kJson)
-      throw SqlException(sqlstate::kUndefinedObject, "type json has no comparison operator, and cannot be in a key");
+      throw SqlException(sqlstate::kUndefinedObject,
+                         "type json has no comparison operator, and cannot be in a key");
   }
   table.name = "quorate_checked_table";
   // A check may name its table.
-  std::erase_if(table.constraints, [](const StoredConstraint& other) { return contains_character(other.condition_sql, '.'); });
+  std::erase_if(table.constraints,
+                [](const StoredConstraint& other) { return contains_character(other.condition_sql, '.'); });
   remove_error_position([&] { context.connection.prepare_statement(format_stored_table(table)); });
 }
 
 void prepare_primary_key(TransactionContext& context, StoredTable& table) {
   if (std::ranges::count(table.constraints, ConstraintKind::kPrimaryKey, &StoredConstraint::kind) > 1) {
-    throw SqlException(sqlstate::kInvalidTableDefinition,
-                       fmt::format("multiple primary keys for table {} are not allowed", quote_for_message(table.name)));
+    throw SqlException(
+        sqlstate::kInvalidTableDefinition,
+        fmt::format("multiple primary keys for table {} are not allowed", quote_for_message(table.name)));
   }
   for (StoredColumn& column : table.columns) {
     if (!table.constraints.back().has_column(column.name) || !column.not_null_sql.empty()) continue;
@@ -44,14 +48,16 @@ void prepare_primary_key(TransactionContext& context, StoredTable& table) {
     column.not_null_sql = "NOT NULL";
   }
   // An index changes no row, as making the key the rowid would.
-  if (table.has_rowid && table.constraints.back().columns.size() == 1 && find_by_name(table.columns, table.constraints.back().columns[0]) != nullptr)
+  if (table.has_rowid && table.constraints.back().columns.size() == 1 &&
+      find_by_name(table.columns, table.constraints.back().columns[0]) != nullptr)
     release_rowid_alias(table);
 }
 
-size_t count_unique_keys(TransactionContext& context, const std::string& table, std::span<const std::string> columns) {
-  size_t key_count = std::ranges::count_if(load_stored_table(context, table).constraints, [&](const StoredConstraint& key) {
-    return key.is_key() && have_same_columns(key.columns, columns);
-  });
+size_t count_unique_keys(TransactionContext& context, const std::string& table,
+                         std::span<const std::string> columns) {
+  size_t key_count = std::ranges::count_if(
+      load_stored_table(context, table).constraints,
+      [&](const StoredConstraint& key) { return key.is_key() && have_same_columns(key.columns, columns); });
   for (const SchemaObject& object : context.schema.list_table_objects(table)) {
     if (const auto key = find_unique_columns(object); key && have_same_columns(*key, columns)) ++key_count;
   }
@@ -60,24 +66,34 @@ size_t count_unique_keys(TransactionContext& context, const std::string& table, 
 
 }  // namespace
 
-StoredConstraint translate_constraint(TransactionContext& context, const StoredTable& table, std::string_view text) {
-  const std::string sql = translate_generated_definition(context, fmt::format("ALTER TABLE {} ADD {}", quote_identifier(table.name), text)).text;
+StoredConstraint translate_constraint(TransactionContext& context, const StoredTable& table,
+                                      std::string_view text) {
+  const std::string sql =
+      translate_generated_definition(context,
+                                     fmt::format("ALTER TABLE {} ADD {}", quote_identifier(table.name), text))
+          .text;
   TokenCursor cursor(sql);
   while (!cursor.accept_token("ADD")) cursor.read_token();
-  StoredConstraint constraint = parse_table_element(std::string_view(sql).substr(cursor.get_offset(cursor.peek_token()))).constraints.at(0);
+  StoredConstraint constraint =
+      parse_table_element(std::string_view(sql).substr(cursor.get_offset(cursor.peek_token())))
+          .constraints.at(0);
   for (const StoredColumn& column : table.columns) {
     if (reads_column(constraint.condition_sql, column.name)) constraint.columns.push_back(column.name);
-    std::ranges::replace_if(constraint.columns, [&](const std::string& name) { return equals_ignoring_case(name, column.name); }, column.name);
+    std::ranges::replace_if(
+        constraint.columns, [&](const std::string& name) { return equals_ignoring_case(name, column.name); },
+        column.name);
   }
   return constraint;
 }
 
-void add_constraint(TransactionContext& context, const std::string& table_name, std::string_view text, bool is_valid) {
+void add_constraint(TransactionContext& context, const std::string& table_name, std::string_view text,
+                    bool is_valid) {
   StoredTable table = load_stored_table(context, table_name);
   name_added_constraint(context, table, translate_constraint(context, table, text));
   const StoredConstraint constraint = table.constraints.back();
   if (constraint.is_key() && !is_valid)
-    throw SqlException(sqlstate::kFeatureNotSupported, "a primary key or a unique constraint cannot be marked NOT VALID");
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "a primary key or a unique constraint cannot be marked NOT VALID");
   if (constraint.kind == ConstraintKind::kPrimaryKey) prepare_primary_key(context, table);
   check_table_compiles(context, table, constraint);
   const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table.name).foreign_keys;
@@ -85,23 +101,28 @@ void add_constraint(TransactionContext& context, const std::string& table_name, 
   if (constraint.kind == ConstraintKind::kForeignKey) check_foreign_keys(context, table.name, earlier_keys);
   if (is_valid) validate_constraint(context, table.name, constraint);
 
-  CatalogEntry entry = get_constraint_entry(context, context.schema.get_store().synchronize_relation(table.name), constraint);
+  CatalogEntry entry =
+      get_constraint_entry(context, context.schema.get_store().synchronize_relation(table.name), constraint);
   if (!is_valid) entry.properties[property::kNotValid];
   record_source(context, std::move(entry), parse_table_element(text).constraints.at(0).condition_sql);
 }
 
-void validate_constraint(TransactionContext& context, const std::string& table, const StoredConstraint& constraint) {
+void validate_constraint(TransactionContext& context, const std::string& table,
+                         const StoredConstraint& constraint) {
   if (constraint.is_key()) return;
   const bool is_check = constraint.kind == ConstraintKind::kCheck;
   const auto is_constraint = [&](const ForeignKey& key) {
-    return equals_ignoring_case(key.parent, constraint.referenced_table) && std::ranges::equal(key.columns, constraint.columns, equals_ignoring_case);
+    return equals_ignoring_case(key.parent, constraint.referenced_table) &&
+           std::ranges::equal(key.columns, constraint.columns, equals_ignoring_case);
   };
-  const std::string query = is_check ? fmt::format("SELECT 1 FROM {} WHERE NOT {} LIMIT 1", quote_identifier(table), constraint.condition_sql)
+  const std::string query = is_check ? fmt::format("SELECT 1 FROM {} WHERE NOT {} LIMIT 1",
+                                                   quote_identifier(table), constraint.condition_sql)
                                      : format_orphan_query(context.schema, table, is_constraint);
   if (context.connection.run_query(query).empty()) return;
   Error error{.sqlstate = is_check ? sqlstate::kCheckViolation : sqlstate::kForeignKeyViolation,
-              .message = fmt::format("{} constraint {} of relation {} is violated by some row", is_check ? "check" : "foreign key",
-                                     quote_for_message(constraint.name), quote_for_message(table))};
+              .message = fmt::format("{} constraint {} of relation {} is violated by some row",
+                                     is_check ? "check" : "foreign key", quote_for_message(constraint.name),
+                                     quote_for_message(table))};
   error.table = split_stored_name(context.schema, table).name;
   error.constraint = constraint.name;
   throw SqlException(std::move(error));
@@ -114,29 +135,39 @@ StoredConstraint* find_constraint(StoredTable& table, const std::string& name) {
 
 StoredConstraint& get_constraint(StoredTable& table, const std::string& name) {
   if (StoredConstraint* constraint = find_constraint(table, name)) return *constraint;
-  throw SqlException(sqlstate::kUndefinedObject, fmt::format("constraint {} of relation {} does not exist", quote_for_message(name),
-                                                             quote_for_message(table.name)));
+  throw SqlException(sqlstate::kUndefinedObject,
+                     fmt::format("constraint {} of relation {} does not exist", quote_for_message(name),
+                                 quote_for_message(table.name)));
 }
 
-CatalogEntry get_constraint_entry(TransactionContext& context, const CatalogEntry& table, const StoredConstraint& constraint) {
+CatalogEntry get_constraint_entry(TransactionContext& context, const CatalogEntry& table,
+                                  const StoredConstraint& constraint) {
   CatalogStore& store = context.schema.get_store();
-  if (!constraint.is_key()) return store.find_child(table.oid, ObjectKind::kConstraint, constraint.name).value();
-  return store.find_child(table.oid, ObjectKind::kKey, split_stored_name(context.schema, table.name).get_sibling_name(constraint.name)).value();
+  if (!constraint.is_key())
+    return store.find_child(table.oid, ObjectKind::kConstraint, constraint.name).value();
+  return store
+      .find_child(table.oid, ObjectKind::kKey,
+                  split_stored_name(context.schema, table.name).get_sibling_name(constraint.name))
+      .value();
 }
 
-void drop_constraint(TransactionContext& context, const std::string& table_name, const std::string& name, bool cascades) {
+void drop_constraint(TransactionContext& context, const std::string& table_name, const std::string& name,
+                     bool cascades) {
   pin_constraint_names(context, table_name);
   StoredTable table = load_stored_table(context, table_name);
   if (const StoredConstraint key = get_constraint(table, name); key.is_key()) {
-    release_unique_key(context, table.name, key.columns, key.kind == ConstraintKind::kPrimaryKey, fmt::format(R"(drop constraint "{}" of table "{}")", key.name, table.name), cascades);
+    release_unique_key(context, table.name, key.columns, key.kind == ConstraintKind::kPrimaryKey,
+                       fmt::format(R"(drop constraint "{}" of table "{}")", key.name, table.name), cascades);
     table = load_stored_table(context, table_name);
     if (key.kind == ConstraintKind::kPrimaryKey) {
       table.has_rowid = true;
       release_rowid_alias(table);
-      for (const std::string& column : key.columns) find_by_name(table.columns, column)->not_null_sql = "NOT NULL";
+      for (const std::string& column : key.columns)
+        find_by_name(table.columns, column)->not_null_sql = "NOT NULL";
     }
   }
-  table.constraints.erase(table.constraints.begin() + (&get_constraint(table, name) - table.constraints.data()));
+  table.constraints.erase(table.constraints.begin() +
+                          (&get_constraint(table, name) - table.constraints.data()));
   write_stored_table(context, table);
   context.schema.get_store().synchronize_relation(table.name);
 }
@@ -157,8 +188,9 @@ std::vector<KeyReference> list_key_references(TransactionContext& context, const
   return references;
 }
 
-void release_unique_key(TransactionContext& context, const std::string& table, std::span<const std::string> columns,
-                        bool is_primary, std::string_view change, bool cascades) {
+void release_unique_key(TransactionContext& context, const std::string& table,
+                        std::span<const std::string> columns, bool is_primary, std::string_view change,
+                        bool cascades) {
   const bool has_other_key = count_unique_keys(context, table, columns) > 1;
   for (const auto& [child, key] : list_key_references(context, table)) {
     if (!have_same_columns(key.referenced_columns, columns)) continue;

@@ -29,16 +29,21 @@ void check_constraint_name(TransactionContext& context, const QualifiedName& tab
   const auto other = std::ranges::find(others, constraint.name, &StoredConstraint::name);
   if (other == others.end()) return;
   if (constraint.is_key() && other->is_key())
-    throw SqlException(sqlstate::kDuplicateTable, fmt::format("relation {} already exists", quote_for_message(constraint.name)));
-  throw SqlException(sqlstate::kDuplicateObject, fmt::format("constraint {} for relation {} already exists",
-                                                             quote_for_message(constraint.name), quote_for_message(table_name.name)));
+    throw SqlException(sqlstate::kDuplicateTable,
+                       fmt::format("relation {} already exists", quote_for_message(constraint.name)));
+  throw SqlException(sqlstate::kDuplicateObject,
+                     fmt::format("constraint {} for relation {} already exists",
+                                 quote_for_message(constraint.name), quote_for_message(table_name.name)));
 }
 
 void generate_free_names(TransactionContext& context, StoredTable& table, const QualifiedName& name) {
-  name_constraints(table, name.name, [&](const std::string& key) { return is_relation_name_taken(context.schema, name.get_sibling_name(key)); });
+  name_constraints(table, name.name, [&](const std::string& key) {
+    return is_relation_name_taken(context.schema, name.get_sibling_name(key));
+  });
 }
 
-void copy_rows(TransactionContext& context, const StoredTable& table, const std::string& changed_column, const std::string& expression) {
+void copy_rows(TransactionContext& context, const StoredTable& table, const std::string& changed_column,
+               const std::string& expression) {
   std::vector<std::string> names;
   std::vector<std::string> values;
   for (const StoredColumn& column : table.columns) {
@@ -47,10 +52,14 @@ void copy_rows(TransactionContext& context, const StoredTable& table, const std:
     values.push_back(column.name == changed_column ? expression : quote_identifier(column.name));
   }
   // A conflict clause of the table could drop a row.
-  run_unchecked_write(context, translate_generated_definition(context,
-      fmt::format("INSERT OR ABORT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {}\nFROM {} AS {}", quote_identifier(table.name),
-                  quote_identifiers(names), fmt::join(values, "\n, "), kReplacedTable,
-                  quote_identifier(split_stored_name(context.schema, table.name).name))).text);
+  run_unchecked_write(
+      context,
+      translate_generated_definition(
+          context,
+          fmt::format("INSERT OR ABORT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {}\nFROM {} AS {}",
+                      quote_identifier(table.name), quote_identifiers(names), fmt::join(values, "\n, "),
+                      kReplacedTable, quote_identifier(split_stored_name(context.schema, table.name).name)))
+          .text);
 }
 
 }  // namespace
@@ -72,9 +81,11 @@ void name_new_constraints(TransactionContext& context, const std::string& table)
   StoredTable definition = parse_stored_table(object.sql);
   const QualifiedName name = split_stored_name(context.schema, definition.name);
   for (size_t index = 0; index < definition.constraints.size(); ++index)
-    check_constraint_name(context, name, std::span(definition.constraints).first(index), definition.constraints[index]);
+    check_constraint_name(context, name, std::span(definition.constraints).first(index),
+                          definition.constraints[index]);
   generate_free_names(context, definition, name);
-  if (!std::ranges::equal(definition.constraints, load_stored_table(context, table).constraints, {}, &StoredConstraint::name, &StoredConstraint::name))
+  if (!std::ranges::equal(definition.constraints, load_stored_table(context, table).constraints, {},
+                          &StoredConstraint::name, &StoredConstraint::name))
     store_definition(context, object, format_stored_table(definition));
 }
 
@@ -90,7 +101,9 @@ StoredColumn* find_rowid_alias(StoredTable& table) {
   if (!table.has_rowid || key == nullptr || key->columns.size() != 1) return nullptr;
   StoredColumn* column = find_by_name(table.columns, key->columns.front());
   const TokenCursor type(column->type_sql);
-  return type.get_token_count() == 1 && equals_ignoring_case(unquote_token(type.get_token(0)), "INTEGER") ? column : nullptr;
+  return type.get_token_count() == 1 && equals_ignoring_case(unquote_token(type.get_token(0)), "INTEGER")
+             ? column
+             : nullptr;
 }
 
 void release_rowid_alias(StoredTable& table) {
@@ -105,38 +118,46 @@ void release_rowid_alias(StoredTable& table) {
 
 void write_stored_table(TransactionContext& context, const StoredTable& table) {
   const SchemaObject object = load_table_object(context, table.name);
-  if (describe_row_key(parse_stored_table(object.sql)) != describe_row_key(table)) return rebuild_table(context, table);
+  if (describe_row_key(parse_stored_table(object.sql)) != describe_row_key(table))
+    return rebuild_table(context, table);
   replace_constraints(context, object.name, format_stored_table(table));
   context.rows.clear_layouts();
 }
 
-void rebuild_table(TransactionContext& context, StoredTable table, const std::string& column, const std::string& expression) {
+void rebuild_table(TransactionContext& context, StoredTable table, const std::string& column,
+                   const std::string& expression) {
   Connection& connection = context.connection;
   const std::string name = load_table_object(context, table.name).name;
   std::vector<SchemaObject> attachments = context.schema.list_table_objects(name);
-  std::erase_if(attachments, [](const SchemaObject& object) { return object.type == "table" || object.sql.empty(); });
+  std::erase_if(attachments,
+                [](const SchemaObject& object) { return object.type == "table" || object.sql.empty(); });
   for (const SchemaObject& object : attachments)
     connection.run_query(fmt::format("DROP {} {}", object.type, quote_identifier(object.name)));
-  const Row position = connection.run_query("SELECT rowid FROM sqlite_schema WHERE type = 'table' AND name = ?1", {name}).at(0);
+  const Row position =
+      connection.run_query("SELECT rowid FROM sqlite_schema WHERE type = 'table' AND name = ?1", {name})
+          .at(0);
   for (StoredColumn& definition : table.columns) definition.missing_sql.clear();
 
   // With these options, the references of other objects keep the table's name.
   connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {
     connection.run_with_option(SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, true, [&] {
-      connection.run_query(fmt::format("ALTER TABLE {} RENAME TO {}", quote_identifier(name), kReplacedTable));
+      connection.run_query(
+          fmt::format("ALTER TABLE {} RENAME TO {}", quote_identifier(name), kReplacedTable));
     });
     connection.run_query(format_stored_table(table));
     context.schema.clear();
     copy_rows(context, table, column, expression);
     if (context.schema.find_table("sqlite_sequence") != nullptr) {
       connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1", {table.name});
-      connection.run_query("UPDATE sqlite_sequence SET name = ?1 WHERE name = ?2", {table.name, kReplacedTable});
+      connection.run_query("UPDATE sqlite_sequence SET name = ?1 WHERE name = ?2",
+                           {table.name, kReplacedTable});
     }
     connection.run_query(fmt::format("DROP TABLE {}", kReplacedTable));
   });
   // The position of a table orders the actions of its foreign keys.
   edit_schema(context, [&] {
-    connection.run_query("UPDATE sqlite_schema SET rowid = ?1 WHERE type = 'table' AND name = ?2", {position[0], table.name});
+    connection.run_query("UPDATE sqlite_schema SET rowid = ?1 WHERE type = 'table' AND name = ?2",
+                         {position[0], table.name});
   });
   for (const SchemaObject& object : attachments) connection.run_query(object.sql);
   context.schema.clear();

@@ -21,8 +21,8 @@ StoredColumn* find_rowid_alias(StoredTable& table);
 // Gives the key of `table` a type and a constraint under which it is an ordinary column.
 void release_rowid_alias(StoredTable& table);
 
-// Stores `table`, whose columns are the present ones. It changes no row unless the rows' key changes, and builds
-// the indexes of new keys. It checks no other constraint.
+// Stores `table`, whose columns are the present ones. It changes no row unless the rows' key changes, and
+// builds the indexes of new keys. It checks no other constraint.
 void write_stored_table(TransactionContext& context, const StoredTable& table);
 
 // Copies the rows into a table of the new definition, which keeps the indexes and triggers. `column` gets the

@@ -12,10 +12,13 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_token("TABLE");
   std::vector<CatalogEntry> tables;
   do {
-    if (cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"RESTART", "CASCADE"})) cursor.accept_token("ONLY");
-    tables.push_back(get_relation_entry(context, read_qualified_name(cursor).get_stored_name(), {ObjectKind::kTable}));
+    if (cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"RESTART", "CASCADE"}))
+      cursor.accept_token("ONLY");
+    tables.push_back(
+        get_relation_entry(context, read_qualified_name(cursor).get_stored_name(), {ObjectKind::kTable}));
   } while (cursor.accept_token(","));
-  const bool restarts = !cursor.accept_sequence({"CONTINUE", "IDENTITY"}) && cursor.accept_sequence({"RESTART", "IDENTITY"});
+  const bool restarts =
+      !cursor.accept_sequence({"CONTINUE", "IDENTITY"}) && cursor.accept_sequence({"RESTART", "IDENTITY"});
   const bool cascades = read_cascade(cursor);
   cursor.expect_end();
   for (size_t index = 0; index < tables.size(); ++index) {
@@ -31,10 +34,12 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
   for (const CatalogEntry& table : tables) {
     run_unchecked_write(context, "DELETE FROM " + quote_identifier(table.name));
     if (!restarts) continue;
-    for (const CatalogEntry& sequence : context.schema.get_store().list_children(table.oid, ObjectKind::kSequence))
+    for (const CatalogEntry& sequence :
+         context.schema.get_store().list_children(table.oid, ObjectKind::kSequence))
       restart_sequence(context, sequence, get_sequence_options(sequence).start);
     if (context.schema.find_table("sqlite_sequence") != nullptr)
-      context.connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1 COLLATE NOCASE", {table.name});
+      context.connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1 COLLATE NOCASE",
+                                   {table.name});
   }
 }
 

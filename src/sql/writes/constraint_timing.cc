@@ -12,7 +12,8 @@ namespace {
 bool has_deferred_violation(TransactionContext& context) {
   int has_violation = 0;
   int unused = 0;
-  sqlite3_db_status(context.connection.get_handle(), SQLITE_DBSTATUS_DEFERRED_FKS, &has_violation, &unused, 0);
+  sqlite3_db_status(context.connection.get_handle(), SQLITE_DBSTATUS_DEFERRED_FKS, &has_violation, &unused,
+                    0);
   return has_violation != 0;
 }
 
@@ -38,7 +39,8 @@ void set_constraint_timing(TransactionContext& context, TokenCursor& cursor) {
   while (!is_all && (names.empty() || cursor.accept_token(","))) {
     names.push_back(to_lower(read_qualified_name(cursor).name));
     if (!context.schema.get_store().find_entry({ObjectKind::kConstraint, ObjectKind::kKey}, names.back()))
-      throw SqlException(sqlstate::kUndefinedObject, fmt::format("constraint {} does not exist", quote_for_message(names.back())));
+      throw SqlException(sqlstate::kUndefinedObject,
+                         fmt::format("constraint {} does not exist", quote_for_message(names.back())));
   }
   const bool is_immediate = cursor.accept_token("IMMEDIATE");
   if (!is_immediate) cursor.expect_token("DEFERRED");
@@ -46,8 +48,9 @@ void set_constraint_timing(TransactionContext& context, TokenCursor& cursor) {
   if (!is_immediate) {
     for (const auto& [table, key] : list_deferrable_keys(context, /*is_deferred=*/false)) {
       if (!is_all && std::ranges::count(names, to_lower(key.name)) == 0) continue;
-      cursor.throw_unsupported(0, fmt::format("deferring the INITIALLY IMMEDIATE key {}", quote_for_message(key.name)),
-                               "Declare it INITIALLY DEFERRED.");
+      cursor.throw_unsupported(
+          0, fmt::format("deferring the INITIALLY IMMEDIATE key {}", quote_for_message(key.name)),
+          "Declare it INITIALLY DEFERRED.");
     }
   }
   ConstraintTiming& timing = context.constraint_timing;
@@ -58,10 +61,13 @@ void set_constraint_timing(TransactionContext& context, TokenCursor& cursor) {
 
 void check_immediate_keys(TransactionContext& context) {
   const ConstraintTiming& timing = context.constraint_timing;
-  if ((!timing.is_immediate_by_default && timing.is_immediate_by_name.empty()) || !has_deferred_violation(context)) return;
+  if ((!timing.is_immediate_by_default && timing.is_immediate_by_name.empty()) ||
+      !has_deferred_violation(context))
+    return;
   for (const auto& [table, key] : list_deferrable_keys(context, /*is_deferred=*/true)) {
     const auto named = timing.is_immediate_by_name.find(to_lower(key.name));
-    if (named != timing.is_immediate_by_name.end() ? named->second : timing.is_immediate_by_default) validate_constraint(context, table, key);
+    if (named != timing.is_immediate_by_name.end() ? named->second : timing.is_immediate_by_default)
+      validate_constraint(context, table, key);
   }
 }
 

@@ -1,5 +1,5 @@
-// SET CONSTRAINTS. SQLite checks a deferred foreign key only at the commit, so the keys that a transaction has made
-// immediate are also checked after each of its writes.
+// SET CONSTRAINTS. SQLite checks a deferred foreign key only at the commit, so the keys that a transaction
+// has made immediate are also checked after each of its writes.
 #pragma once
 
 #include "dialect/syntax/token_cursor.h"
