@@ -24,6 +24,11 @@ struct SequenceValue {
   int64_t value = 0;
 };
 
+// The key of the record that holds the last value drawn from the counter `name`.
+inline std::string make_sequence_key(std::string_view name) {
+  return 's' + std::string(name);
+}
+
 // What a statement of an interactive block consumed and returned on the client's node. The master
 // executes it with the same inputs, and another result gives 40001.
 struct Expectation {

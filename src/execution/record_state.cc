@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "storage/records/scan_page.h"
+#include "dialect/command.h"
 
 namespace quorate::execution {
 namespace {
@@ -12,10 +13,6 @@ constexpr std::string_view kPendingJobCountKey = "mpending_job_count";
 constexpr std::string_view kRequestHorizonKey = "mrequest_horizon_ms";
 // Fewer writes share a segment with other entries, since each segment adds to the cost of a lookup.
 constexpr size_t kMinBulkWriteCount = 100'000;
-
-std::string make_sequence_key(std::string_view name) {
-  return 's' + std::string(name);
-}
 
 int64_t decode_counter(const std::optional<std::string>& value) {
   return value ? decode<int64_t>(*value) : 0;
@@ -33,7 +30,7 @@ std::vector<sql::PendingJobHeader> list_pending_jobs(std::span<const storage::Re
 }  // namespace
 
 int64_t read_sequence_counter(const storage::RecordReader& records, std::string_view name) {
-  return decode_counter(records.read_record(make_sequence_key(name)));
+  return decode_counter(records.read_record(sql::make_sequence_key(name)));
 }
 
 void RecordChanges::prepare_bulk_writes() {
@@ -139,7 +136,7 @@ void RecordState::add_counter_writes(RecordChanges& changes) {
     Sequence& sequence = load_sequence(name);
     if (value <= *sequence.installed_value) continue;
     sequence = {std::max(sequence.drawn_value, value), value};
-    changes.writes.push_back({make_sequence_key(name), encode(value)});
+    changes.writes.push_back({sql::make_sequence_key(name), encode(value)});
   }
   if (changes.pending_job_delta != 0) {
     installed_job_count_ += changes.pending_job_delta;

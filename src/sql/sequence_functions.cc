@@ -154,6 +154,14 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   return value;
 }
 
+// No committed key exceeds the result, which includes the values that nodes have reserved.
+Value read_last_value(TransactionContext& context, std::span<Value> arguments) {
+  const SequenceState& state = get_state(context, get_text(arguments[0]));
+  const std::optional<std::string> record = context.records.read_record(make_sequence_key(state.counter));
+  int64_t value = 0;
+  return __builtin_add_overflow(state.offset, record ? decode<int64_t>(*record) : 0, &value) ? INT64_MAX : value;
+}
+
 Value get_sequence_name(TransactionContext& context, std::span<Value> arguments) {
   const CatalogEntry table = get_relation_entry(context, parse_relation_name(get_text(arguments[0])),
                                                 {ObjectKind::kTable, ObjectKind::kView});
@@ -191,6 +199,7 @@ void register_sequence_functions(TransactionContext& context) {
         });
   };
   add_strict_function("nextval", 1, draw_named_value);
+  add_strict_function("quorate_last_value", 1, read_last_value);
   add_strict_function("setval", 2, set_value);
   add_strict_function("setval", 3, set_value);
   add_strict_function("pg_get_serial_sequence", 2, get_sequence_name);

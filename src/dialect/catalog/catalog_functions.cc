@@ -180,6 +180,10 @@ Value get_setting(Context context, Arguments arguments) {
                      "unrecognized configuration parameter " + quote_for_message(name));
 }
 
+Value refuse_setting_change(Context /*context*/, Arguments /*arguments*/) {
+  throw SqlException(sqlstate::kFeatureNotSupported, "set_config must be the only expression of its statement, with literals or parameters as arguments");
+}
+
 // For objects of a kind that Quorate lacks, such as partitions.
 Value return_null(Context /*context*/, Arguments /*arguments*/) {
   return {};
@@ -231,6 +235,7 @@ const std::vector<CatalogFunction>& get_functions() {
        [](Context, Arguments arguments) -> Value {
          return format_identifier(get_text_argument(arguments[0]));
        }},
+      {"set_config", {{kText, kText, kBoolean}}, kText, refuse_setting_change},
       {"has_database_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_schema_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
       {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege},

@@ -12,6 +12,7 @@
 #include "dialect/syntax/identifiers.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
+#include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
 namespace {
@@ -159,8 +160,21 @@ std::unique_ptr<RowSource> open_keywords(std::span<Value> /*arguments*/) {
   return make_list_source({words.begin(), words.end()});
 }
 
+// Takes an array of texts such as name=value.
+std::unique_ptr<RowSource> open_options(std::span<Value> arguments) {
+  std::vector<Value> values;
+  for (Value& option : parse_array(get_text_argument(arguments[0]), Type::kText)) {
+    if (is_null(option)) continue;
+    const auto [name, value] = split_once(get_text_argument(option), '=');
+    values.emplace_back(std::string(name));
+    values.push_back(name == get_text_argument(option) ? Value() : Value(std::string(value)));
+  }
+  return make_list_source(std::move(values));
+}
+
 constexpr auto kRowFunctions = std::to_array<RowFunction>({
     {"keywords", 0, open_keywords},
+    {"options", 1, open_options},
     {"value", 1, open_value, false},
     {"packed_rows", 1, open_packed_rows},
     {"integer_series", 3, open_integer_series},

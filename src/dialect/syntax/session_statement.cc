@@ -181,6 +181,17 @@ bool parse_name_or_all(TokenCursor& cursor, ParsedStatement& statement, Statemen
   return set_result(statement, kind, std::move(verb), NameDetails{cursor.read_folded_name()});
 }
 
+bool parse_table_lock(TokenCursor& cursor, ParsedStatement& statement) {
+  cursor.accept_token("TABLE");
+  do {
+    read_object_name(cursor);
+  } while (cursor.accept_token(","));
+  if (!cursor.accept_sequence({"IN", "ACCESS", "SHARE", "MODE"}))
+    cursor.throw_unsupported(0, "LOCK TABLE in a mode other than ACCESS SHARE", "Transactions are serializable. To make them wait, use an advisory lock.");
+  cursor.accept_token("NOWAIT");
+  return set_result(statement, StatementKind::kLockTable, "LOCK TABLE");
+}
+
 bool parse_cleanup(TokenCursor& cursor, ParsedStatement& statement) {
   if (cursor.accept_token("DEALLOCATE")) {
     cursor.accept_token("PREPARE");
@@ -209,6 +220,7 @@ bool parse_session_statement(TokenCursor& cursor, ParsedStatement& statement) {
   }
   cursor.set_index(0);
   if (cursor.accept_token("SET")) return parse_set(cursor, statement);
+  if (cursor.accept_token("LOCK")) return parse_table_lock(cursor, statement);
   if (cursor.accept_token("RESET")) {
     return set_result(statement, StatementKind::kReset, "RESET", SettingDetails{read_setting_name(cursor)});
   }

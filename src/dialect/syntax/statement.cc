@@ -238,7 +238,7 @@ std::string read_definition_verb(TokenCursor& cursor) {
     cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(object.text));
   std::string verb = to_upper(fmt::format("{} {}", action.text, object.text));
   if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE"}) &&
-      (action.is("ALTER") || !object.is_any({"TRIGGER", "EXTENSION"})))
+      (action.is("ALTER") ? !object.is("PROCEDURE") : !object.is_any({"TRIGGER", "EXTENSION"})))
     cursor.throw_unsupported(0, verb);
   return verb;
 }
@@ -271,8 +271,8 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE", "DECLARE",
-                    "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY",  "DECLARE",
+                    "FETCH", "MOVE", "GRANT", "REVOKE", "DO", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();
@@ -380,6 +380,7 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   ParsedStatement statement;
   if (cursor.is_at_end()) return statement;
   statement.token_count = cursor.get_token_count();
+  if (parse_prepare_statement(cursor, statement)) return statement;
   statement.parameter_count = count_parameters(cursor);
   extract_options_clause(cursor, statement);
   statement.body_size = cursor.get_token(cursor.get_token_count() - 1).text.end() - text.begin();

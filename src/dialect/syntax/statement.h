@@ -44,6 +44,9 @@ enum class StatementKind {
   kClose,                      // NameDetails; the name is empty for ALL
   kDiscard,                    // NameDetails: "all", "plans", "sequences" or "temp"
   kUnlisten,
+  kLockTable,  // In ACCESS SHARE mode, which a snapshot already gives.
+  kPrepare,    // PrepareDetails: all but arguments
+  kExecute,    // PrepareDetails: name, arguments
 };
 
 // A parameter or a literal.
@@ -100,6 +103,16 @@ struct NameDetails {
   std::string name;  // Folded to lower case unless it was quoted.
 };
 
+struct PrepareDetails {
+  std::string name;
+  std::vector<Type> parameter_types;
+  std::string text;
+  std::vector<std::string> arguments;  // As SQL.
+};
+
+// Returns `text` with each parameter replaced by its argument, cast to its type.
+std::string substitute_parameters(std::string_view text, std::span<const Type> types, std::span<const std::string> arguments);
+
 struct TransactionDetails {
   std::optional<bool> is_read_only;
 };
@@ -137,7 +150,7 @@ struct ParsedStatement {
   std::optional<Operand> request_id;
   std::optional<Operand> priority;
   std::variant<std::monostate, ProcedureDetails, UserDetails, CopyDetails, NameDetails, TransactionDetails,
-               SettingDetails, SessionFunctionDetails>
+               SettingDetails, SessionFunctionDetails, PrepareDetails>
       details;
   size_t token_count = 0;
   Locking locking = Locking::kNone;

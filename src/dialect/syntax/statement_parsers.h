@@ -24,6 +24,9 @@ bool read_command_option(TokenCursor& cursor, ParsedStatement& statement);
 // Reads a table's or procedure's name, and drops the qualifier `public` or `main`.
 std::string read_object_name(TokenCursor& cursor);
 
+// PREPARE and EXECUTE.
+bool parse_prepare_statement(TokenCursor& cursor, ParsedStatement& statement);
+
 // Consumes any WITH (fillfactor = 70, ...). Such parameters tune PostgreSQL's storage, and change no result.
 TokenRange skip_storage_parameters(TokenCursor& cursor);
 

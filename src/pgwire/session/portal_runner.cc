@@ -278,7 +278,7 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
     case StatementKind::kDiscard:
       run_cleanup_statement(parsed);
       break;
-    default:  // An empty statement, or UNLISTEN.
+    default:  // An empty statement, UNLISTEN, LOCK TABLE, or a PREPARE that the session has run.
       break;
   }
   return std::nullopt;

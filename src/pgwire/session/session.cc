@@ -243,7 +243,14 @@ Task<> Session::handle_query(std::string_view body) {
     // Each transaction of the query renders its replies, whether or not the client reads them.
     while (context_.pipeline.get_output().size() > limits::kMaxUnsentReplyBytes)
       co_await context_.event.wait();
-    const std::shared_ptr<Portal> portal = make_query_portal(statement);
+    std::shared_ptr<Portal> portal = make_query_portal(statement);
+    if (const auto* details = std::get_if<sql::PrepareDetails>(&portal->statement->parsed.details)) {
+      if (portal->statement->parsed.kind == sql::StatementKind::kPrepare) {
+        co_await statements_.prepare(details->name, details->text, details->parameter_types, /*is_parse_message=*/false);
+      } else {
+        portal = make_query_portal({statements_.format_execution(*details)});
+      }
+    }
     co_await runner_.execute(portal, 0);
     if (!is_executor_statement(portal->statement->parsed.kind))
       session_results.add_bytes(portal->estimated_bytes);

@@ -92,7 +92,7 @@ StatementTable::Entry* StatementTable::find(std::string_view name) {
 }
 
 Task<> StatementTable::prepare(std::string_view name, std::string_view text,
-                               std::vector<sql::Type> declared_types) {
+                               std::vector<sql::Type> declared_types, bool is_parse_message) {
   if (!name.empty() && find(name) != nullptr) {
     throw SqlException(sqlstate::kDuplicatePreparedStatement,
                        fmt::format("prepared statement \"{}\" already exists", name));
@@ -104,7 +104,7 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
   }
 
   Entry entry{.schema = get_schema_state(), .command_number = context_.command_count};
-  entry.statement = co_await describe(text, std::move(declared_types), /*can_postpone=*/true);
+  entry.statement = co_await describe(text, std::move(declared_types), /*can_postpone=*/is_parse_message);
   if (!name.empty() && has_lasting_description(*entry.statement)) {
     co_await wait_for_current_schema(entry.statement->parsed.kind);
     entry.has_final_types = true;
@@ -115,10 +115,17 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
   }
   if (!name.empty()) entry.sent_columns = std::make_shared<SentColumns>();
   entry.bytes = name.size() + entry.statement->estimate_bytes();
-  append_empty_message(context_.get_output(), EmptyMessage::kParseComplete);
+  if (is_parse_message) append_empty_message(context_.get_output(), EmptyMessage::kParseComplete);
   entry.is_skipped = make_skip_flag();
   total_bytes_ += entry.bytes;
   entries_.emplace(name, std::move(entry));
+}
+
+std::string StatementTable::format_execution(const sql::PrepareDetails& execution) {
+  const PreparedStatement& statement = *get_entry(execution.name).statement;
+  std::vector<sql::Type> types = statement.description.parameter_types;
+  types.resize(std::max<size_t>(types.size(), statement.parsed.parameter_count));
+  return sql::substitute_parameters(statement.text, types, execution.arguments);
 }
 
 StatementTable::Entry& StatementTable::get_entry(std::string_view name) {
@@ -253,6 +260,8 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
   statement->text = text;
   statement->declared_types = std::move(declared_types);
   statement->parsed = sql::parse_statement(text, get_memory_shares().max_token_count);
+  if (std::holds_alternative<sql::PrepareDetails>(statement->parsed.details))
+    throw SqlException(sqlstate::kFeatureNotSupported, "PREPARE and EXECUTE need the simple query protocol");
   check_syntax_if_failed(transaction_, text);
   check_transaction_accepts(transaction_, statement->parsed.kind);
 

@@ -15,7 +15,10 @@ class StatementTable {
       : context_(context), transaction_(transaction) {}
 
   // Parses and describes a statement.
-  Task<> prepare(std::string_view name, std::string_view text, std::vector<sql::Type> declared_types);
+  Task<> prepare(std::string_view name, std::string_view text, std::vector<sql::Type> declared_types, bool is_parse_message = true);
+
+  // The text that an EXECUTE statement stands for.
+  std::string format_execution(const sql::PrepareDetails& execution);
 
   // Calls `use` with the StatementPointer, after describing the statement again if the schema has changed.
   // Throws 0A000 if its columns have. `bind_message` is the part of a Bind after its names.

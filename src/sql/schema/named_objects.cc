@@ -133,6 +133,13 @@ void alter_schema(TransactionContext& context, TokenCursor& cursor) {
   if (!accept_owner_change(cursor)) cursor.throw_unsupported(cursor.get_index(), "renaming a schema");
 }
 
+void alter_procedure(TransactionContext& context, TokenCursor& cursor) {
+  cursor.accept_sequence({"ALTER", "PROCEDURE"});
+  context.schema.get_procedure(read_qualified_name(cursor).get_stored_name());
+  if (cursor.peek_token().is("(")) cursor.skip_parentheses();
+  if (!accept_owner_change(cursor)) cursor.throw_unsupported(cursor.get_index(), "this form of ALTER PROCEDURE");
+}
+
 void create_enum(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"CREATE", "TYPE"});
   const QualifiedName name = read_qualified_name(cursor);

@@ -9,6 +9,7 @@ namespace quorate::sql {
 
 void create_schema(TransactionContext& context, TokenCursor& cursor);
 void alter_schema(TransactionContext& context, TokenCursor& cursor);
+void alter_procedure(TransactionContext& context, TokenCursor& cursor);
 void create_enum(TransactionContext& context, TokenCursor& cursor);
 void alter_enum(TransactionContext& context, TokenCursor& cursor);
 void create_extension(TransactionContext& context, TokenCursor& cursor);
