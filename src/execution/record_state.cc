@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "storage/records/scan_page.h"
 #include "dialect/command.h"
+#include "storage/records/scan_page.h"
 
 namespace quorate::execution {
 namespace {

@@ -159,7 +159,8 @@ Value read_last_value(TransactionContext& context, std::span<Value> arguments) {
   const SequenceState& state = get_state(context, get_text(arguments[0]));
   const std::optional<std::string> record = context.records.read_record(make_sequence_key(state.counter));
   int64_t value = 0;
-  return __builtin_add_overflow(state.offset, record ? decode<int64_t>(*record) : 0, &value) ? INT64_MAX : value;
+  return __builtin_add_overflow(state.offset, record ? decode<int64_t>(*record) : 0, &value) ? INT64_MAX
+                                                                                             : value;
 }
 
 Value get_sequence_name(TransactionContext& context, std::span<Value> arguments) {

@@ -181,7 +181,9 @@ Value get_setting(Context context, Arguments arguments) {
 }
 
 Value refuse_setting_change(Context /*context*/, Arguments /*arguments*/) {
-  throw SqlException(sqlstate::kFeatureNotSupported, "set_config must be the only expression of its statement, with literals or parameters as arguments");
+  throw SqlException(
+      sqlstate::kFeatureNotSupported,
+      "set_config must be the only expression of its statement, with literals or parameters as arguments");
 }
 
 // For objects of a kind that Quorate lacks, such as partitions.

@@ -9,10 +9,10 @@
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
+#include "dialect/syntax/ascii.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
-#include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
 namespace {

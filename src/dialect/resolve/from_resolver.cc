@@ -2,11 +2,11 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/sequences.h"
 #include "dialect/catalog/system_tables.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/view_summary.h"
-#include "dialect/catalog/sequences.h"
 
 namespace quorate::sql {
 namespace {
@@ -181,9 +181,17 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
     rewriter_.replace_range(table.name_range, fmt::format("({})", format_system_query(*system_table)));
     return get_columns(system_table->table);
   }
-  if (const auto sequence = context_.schema.find_table(table.name) == nullptr ? find_sequence(context_.schema, table.name) : std::nullopt; sequence && !is_stored_) {
-    rewriter_.replace_range(table.name_range, fmt::format("(SELECT max(value, 1) AS last_value, 0 AS log_cnt, value > 0 AS is_called FROM (SELECT quorate_last_value({}) AS value))", quote_literal(sequence->counter)));
-    return get_columns({.columns = {{"last_value", {Type::kInt8}}, {"log_cnt", {Type::kInt8}}, {"is_called", {Type::kBoolean}}}});
+  if (const auto sequence = context_.schema.find_table(table.name) == nullptr
+                                ? find_sequence(context_.schema, table.name)
+                                : std::nullopt;
+      sequence && !is_stored_) {
+    rewriter_.replace_range(table.name_range,
+                            fmt::format("(SELECT max(value, 1) AS last_value, 0 AS log_cnt, value > 0 AS "
+                                        "is_called FROM (SELECT quorate_last_value({}) AS value))",
+                                        quote_literal(sequence->counter)));
+    return get_columns(
+        {.columns = {
+             {"last_value", {Type::kInt8}}, {"log_cnt", {Type::kInt8}}, {"is_called", {Type::kBoolean}}}});
   }
   const Table& definition = get_table(table);
   const Volatility volatility = find_volatility(definition.view_sql, context_.schema);

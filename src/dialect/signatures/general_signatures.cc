@@ -39,8 +39,16 @@ std::vector<Signature> list_general_signatures() {
        .sql = "keywords",
        .traits = kReturnsRows,
        .columns = {{"word", kText}}},
-      {.names = "pg_options_to_table", .parameters = {kTextArray}, .result = kRecord, .sql = "options", .traits = kReturnsRows, .columns = {{"option_name", kText}, {"option_value", kText}}},
-      {"?subscript", {kText, kInt4}, kSingleChar, "substr({0}, ({1}) + 1, 1)"},  // Of the catalog's type name.
+      {.names = "pg_options_to_table",
+       .parameters = {kTextArray},
+       .result = kRecord,
+       .sql = "options",
+       .traits = kReturnsRows,
+       .columns = {{"option_name", kText}, {"option_value", kText}}},
+      {"?subscript",
+       {kText, kInt4},
+       kSingleChar,
+       "substr({0}, ({1}) + 1, 1)"},  // Of the catalog's type name.
 
       {"nextval", {kText}, kInt8},
       {"setval", {kText, kInt8}, kInt8},

@@ -22,7 +22,8 @@ bool parse_prepare_statement(TokenCursor& cursor, ParsedStatement& statement) {
       cursor.accept_token("-");
       if (cursor.peek_token().kind == TokenKind::kNumber) {
         cursor.read_token();
-      } else if (const std::optional<Operand> operand = read_operand(cursor); !operand || operand->parameter_number != 0) {
+      } else if (const std::optional<Operand> operand = read_operand(cursor);
+                 !operand || operand->parameter_number != 0) {
         cursor.throw_unsupported(begin, "an argument of EXECUTE that is not a literal");
       }
       details.arguments.emplace_back(cursor.get_text(cursor.get_range_from(begin)));
@@ -31,7 +32,8 @@ bool parse_prepare_statement(TokenCursor& cursor, ParsedStatement& statement) {
   }
   if (is_prepare) {
     cursor.expect_token("AS");
-    if (!cursor.peek_token().is_any({"SELECT", "VALUES", "WITH", "INSERT", "UPDATE", "DELETE", "("})) cursor.throw_syntax_error();
+    if (!cursor.peek_token().is_any({"SELECT", "VALUES", "WITH", "INSERT", "UPDATE", "DELETE", "("}))
+      cursor.throw_syntax_error();
     details.text = cursor.get_text({cursor.get_index(), cursor.get_token_count()});
   } else {
     cursor.expect_end();
@@ -42,9 +44,12 @@ bool parse_prepare_statement(TokenCursor& cursor, ParsedStatement& statement) {
   return true;
 }
 
-std::string substitute_parameters(std::string_view text, std::span<const Type> types, std::span<const std::string> arguments) {
+std::string substitute_parameters(std::string_view text, std::span<const Type> types,
+                                  std::span<const std::string> arguments) {
   if (arguments.size() != types.size()) {
-    throw SqlException(sqlstate::kSyntaxError, fmt::format("the prepared statement takes {} parameters, not {}", types.size(), arguments.size()));
+    throw SqlException(
+        sqlstate::kSyntaxError,
+        fmt::format("the prepared statement takes {} parameters, not {}", types.size(), arguments.size()));
   }
   const TokenCursor cursor(text);
   std::vector<SourceEdit> edits;
@@ -57,7 +62,9 @@ std::string substitute_parameters(std::string_view text, std::span<const Type> t
     if (type != Type::kUnknown && !is_enum_type(type))
       value = fmt::format("({}::{})", value, type == Type::kChar ? "bpchar" : format_type_name({type}));
     if ((total_bytes += value.size()) > limits::kMaxTranslationBytes) {
-      throw SqlException(sqlstate::kProgramLimitExceeded, fmt::format("the arguments of EXECUTE exceed the limit of {} bytes", limits::kMaxTranslationBytes));
+      throw SqlException(
+          sqlstate::kProgramLimitExceeded,
+          fmt::format("the arguments of EXECUTE exceed the limit of {} bytes", limits::kMaxTranslationBytes));
     }
     edits.push_back({{index, index + 1}, std::move(value)});
   }

@@ -188,7 +188,8 @@ bool parse_table_lock(TokenCursor& cursor, ParsedStatement& statement) {
     read_object_name(cursor);
   } while (cursor.accept_token(","));
   if (!cursor.accept_sequence({"IN", "ACCESS", "SHARE", "MODE"}))
-    cursor.throw_unsupported(0, "LOCK TABLE in a mode other than ACCESS SHARE", "Transactions are serializable. To make them wait, use an advisory lock.");
+    cursor.throw_unsupported(0, "LOCK TABLE in a mode other than ACCESS SHARE",
+                             "Transactions are serializable. To make them wait, use an advisory lock.");
   cursor.accept_token("NOWAIT");
   return set_result(statement, StatementKind::kLockTable, "LOCK TABLE");
 }

@@ -111,7 +111,8 @@ struct PrepareDetails {
 };
 
 // Returns `text` with each parameter replaced by its argument, cast to its type.
-std::string substitute_parameters(std::string_view text, std::span<const Type> types, std::span<const std::string> arguments);
+std::string substitute_parameters(std::string_view text, std::span<const Type> types,
+                                  std::span<const std::string> arguments);
 
 struct TransactionDetails {
   std::optional<bool> is_read_only;

@@ -251,7 +251,8 @@ Task<> Session::handle_query(std::string_view body) {
     std::shared_ptr<Portal> portal = make_query_portal(statement);
     if (const auto* details = std::get_if<sql::PrepareDetails>(&portal->statement->parsed.details)) {
       if (portal->statement->parsed.kind == sql::StatementKind::kPrepare) {
-        co_await statements_.prepare(details->name, details->text, details->parameter_types, /*is_parse_message=*/false);
+        co_await statements_.prepare(details->name, details->text, details->parameter_types,
+                                     /*is_parse_message=*/false);
       } else {
         portal = make_query_portal({statements_.format_execution(*details)});
       }

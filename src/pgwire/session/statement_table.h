@@ -15,7 +15,8 @@ class StatementTable {
       : context_(context), transaction_(transaction) {}
 
   // Parses and describes a statement.
-  Task<> prepare(std::string_view name, std::string_view text, std::vector<sql::Type> declared_types, bool is_parse_message = true);
+  Task<> prepare(std::string_view name, std::string_view text, std::vector<sql::Type> declared_types,
+                 bool is_parse_message = true);
 
   // The text that an EXECUTE statement stands for.
   std::string format_execution(const sql::PrepareDetails& execution);

@@ -137,7 +137,8 @@ void alter_procedure(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"ALTER", "PROCEDURE"});
   context.schema.get_procedure(read_qualified_name(cursor).get_stored_name());
   if (cursor.peek_token().is("(")) cursor.skip_parentheses();
-  if (!accept_owner_change(cursor)) cursor.throw_unsupported(cursor.get_index(), "this form of ALTER PROCEDURE");
+  if (!accept_owner_change(cursor))
+    cursor.throw_unsupported(cursor.get_index(), "this form of ALTER PROCEDURE");
 }
 
 void create_enum(TransactionContext& context, TokenCursor& cursor) {

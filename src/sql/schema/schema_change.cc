@@ -76,7 +76,8 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
                                                                 {"CREATE SCHEMA", create_schema},
                                                                 {"ALTER SCHEMA", alter_schema},
                                                                 {"CREATE TYPE", create_enum},
-                                                                {"ALTER TYPE", alter_enum}, {"ALTER PROCEDURE", alter_procedure},
+                                                                {"ALTER TYPE", alter_enum},
+                                                                {"ALTER PROCEDURE", alter_procedure},
                                                                 {"CREATE EXTENSION", create_extension},
                                                                 {"COMMENT", set_comment},
                                                                 {"TRUNCATE TABLE", truncate_tables}};
