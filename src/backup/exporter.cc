@@ -131,7 +131,7 @@ class Exporter {
                   sql::quote_identifiers(failing_columns));
     }
     const std::string evaluable_definition =
-        restore_float_types(clear_generated_expressions(table.sql, failing_columns));
+        restore_plain_types(clear_generated_expressions(table.sql, failing_columns));
     const std::string definition = make_plain_table_definition(evaluable_definition);
     if (definition != evaluable_definition) {
       report_step(

@@ -130,11 +130,17 @@ std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
   return text.append(rest);
 }
 
-// Consumes a clause that holds an expression or the collation of a NUMERIC, if one is next.
+bool is_at_own_collation(const TokenCursor& cursor, uint32_t index) {
+  return cursor.get_token(index).is("COLLATE") && cursor.get_token(index + 1).text.starts_with("quorate_");
+}
+
+// Consumes a clause that holds an expression or one of Quorate's collations, if one is next.
 bool accept_expression_clause(TokenCursor& cursor) {
   const uint32_t begin = cursor.get_index();
-  if (cursor.accept_sequence({"COLLATE", "quorate_numeric"})) return true;
-  if (cursor.accept_sequence({"COLLATE", "quorate_jsonb"})) return true;
+  if (is_at_own_collation(cursor, begin)) {
+    cursor.set_index(begin + 2);
+    return true;
+  }
   if (cursor.accept_token("CONSTRAINT")) cursor.read_token();
   cursor.accept_sequence({"GENERATED", "ALWAYS"});
   if (!cursor.accept_any({"CHECK", "DEFAULT", "AS"}) || !cursor.peek_token().is("(")) {
@@ -193,22 +199,22 @@ std::string remove_key_collations(std::string_view index_text) {
        ++index) {
     const Token& token = cursor.get_token(index);
     depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
-    if (depth == 1 && token.is_any({"(", ","}) && cursor.get_token(index + 2).is("COLLATE") &&
-        cursor.get_token(index + 3).is_any({"quorate_numeric", "quorate_jsonb"}))
+    if (depth == 1 && token.is_any({"(", ","}) && is_at_own_collation(cursor, index + 2))
       rewriter.erase_range({index + 2, index + 4});
   }
   return rewriter.render_range({0, cursor.get_token_count()});
 }
 
-std::string restore_float_types(std::string_view text) {
+std::string restore_plain_types(std::string_view text) {
   const TokenCursor cursor(text);
   std::string definition;
   for (uint32_t index = 2; index + 2 <= cursor.get_token_count(); ++index) {
     const std::string_view type_name = cursor.get_text({index, index + 2});
-    const bool follows_column_name = cursor.get_token(index - 2).is_any({"(", ","});
-    if (!follows_column_name || (type_name != sql::kStoredFloatType && type_name != sql::kStoredFloat4Type))
-      continue;
-    definition.append(text.begin(), type_name.begin()).append("REAL");
+    if (!cursor.get_token(index - 2).is_any({"(", ","}) || !type_name.starts_with("quorate_")) continue;
+    const sql::Type type = sql::parse_declared_type(type_name).type;
+    const bool is_array = cursor.get_token(index + 2).is("ARRAY");
+    if (type == sql::Type::kUnknown) continue;
+    definition.append(text.begin(), type_name.begin()).append(sql::is_float_type(type) && !is_array ? "REAL" : "TEXT");
     text = {type_name.end(), text.end()};
   }
   return definition.append(text);

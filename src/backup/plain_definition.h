@@ -19,8 +19,8 @@ bool is_plain_sql(std::string_view text);
 // plain.
 std::string make_plain_table_definition(std::string_view text);
 
-// Declares as REAL each column of a CREATE TABLE that has sql::kStoredFloatType or sql::kStoredFloat4Type.
-std::string restore_float_types(std::string_view text);
+// Declares as REAL or TEXT each column of a CREATE TABLE whose stored type name starts with quorate_.
+std::string restore_plain_types(std::string_view text);
 
 // Removes Quorate's collations from the columns of an index's key, as make_plain_table_definition does from a
 // table's. A foreign key may need the index.

@@ -33,7 +33,7 @@ TEST(PlainDefinitionTest, RemovesOnlyTheClausesThatNeedANode) {
 
 TEST(PlainDefinitionTest, RestoresFloatTypesOnlyWhereTheyDeclareAColumn) {
   constexpr std::string_view kFormat = "CREATE TABLE t (a {0}, \"{1}\" TEXT DEFAULT '{1}', c {0} NOT NULL)";
-  EXPECT_EQ(restore_float_types(fmt::format(kFormat, sql::kStoredFloatType, sql::kStoredFloatType)),
+  EXPECT_EQ(restore_plain_types(fmt::format(kFormat, sql::kStoredFloatType, sql::kStoredFloatType)),
             fmt::format(kFormat, "REAL", sql::kStoredFloatType));
 }
 

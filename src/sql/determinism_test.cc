@@ -157,11 +157,13 @@ std::string mutate_statement(std::mt19937& random, const std::string& text) {
 
 // One replica keeps its connection. The other has other page numbers, and a new connection each time.
 TEST_P(SeededTest, DigestIgnoresHistoryAndPageNumbers) {
-  TestDatabase& warm = database;
+  TestDatabase warm;
   TestDatabase cold;
-  cold.run_all({"CREATE TABLE padding AS SELECT zeroblob(100000) AS a", "DROP TABLE padding"});
-  for (const char* text : kSchema) cold.run_all({text});
+  warm.run_all({"CREATE TABLE padding AS SELECT zeroblob(0) AS a"});
+  cold.run_all({"CREATE TABLE padding AS SELECT zeroblob(100000) AS a"});
   for (TestDatabase* replica : {&warm, &cold}) {
+    for (const char* text : kSchema) replica->run_all({text});
+    replica->run_all({"DROP TABLE padding"});
     replica->run_all(
         {"CREATE PROCEDURE touch(id INTEGER) AS $$ "
          "UPDATE parent SET amount = amount + (random() * 500)::int WHERE id = :id $$",

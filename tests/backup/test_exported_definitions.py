@@ -136,3 +136,23 @@ def test_view_column_named_true_works_in_triggers_and_after_an_import(deploy, tm
             UPDATE v SET "true" = "true" * 2 WHERE v."true" = 5;
             UPDATE v SET ("true", id) = ("true" + 1, id) WHERE true""")
         assert node.query('SELECT "true" FROM w ORDER BY 1') == [(8,), (11,)]
+
+
+def test_export_has_enums_arrays_and_added_columns_as_plain_values(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("""
+        CREATE TYPE status AS ENUM ('draft', 'paid');
+        CREATE SCHEMA audit;
+        CREATE TABLE audit.events (status status, duration INTERVAL UNIQUE, rates FLOAT[]);
+        CREATE INDEX ON audit.events (rates);
+        INSERT INTO audit.events VALUES ('paid', '1 day', '{1.5}');
+        ALTER TABLE audit.events ADD version INT DEFAULT 1, ALTER version SET DEFAULT 2""")
+    path = tmp_path / "export.sqlite"
+    deployment.run_command("export", "--output", path)
+
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.execute('INSERT INTO "audit.events" (status) VALUES (\'draft\')')
+        rows = database.execute('SELECT status, duration, version FROM "audit.events"').fetchall()
+        assert rows == [("paid", "1 day", 1), ("draft", None, 2)]
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]

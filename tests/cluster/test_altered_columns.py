@@ -34,7 +34,7 @@ def test_rollback_to_a_savepoint_restores_the_constraints(cluster):
             ("SELECT email FROM t", "42703"),
             ("ALTER TABLE t DROP code; SELECT code FROM t", "42703"),
             ("INSERT INTO t VALUES ('a', 3)", "23505"),
-            ("ALTER TABLE t DROP id", "42000"),
+            ("ALTER TABLE t DROP id; SELECT id FROM t", "42703"),
             ("INSERT INTO t VALUES ('c', 0)", "23514"),
             ("UPDATE sqlite_schema SET name = name", "42501"),
         ]:

@@ -19,6 +19,7 @@ public class JdbcChecks {
       checkValues(connection);
       checkTypeLookups(connection, url);
       execute(connection, "CREATE TABLE jdbc_items (id SERIAL PRIMARY KEY, number INTEGER UNIQUE)");
+      checkMetadata(connection);
       checkBatches(connection);
       checkGeneratedKeyWithRequestId(connection);
       checkSchemaChange(connection);
@@ -93,6 +94,23 @@ public class JdbcChecks {
       rows.next();
       checkEqual(true, rows.getBoolean(1));
     }
+  }
+
+  private static String joinColumn(ResultSet rows, String column) throws SQLException {
+    StringBuilder text = new StringBuilder();
+    while (rows.next()) text.append(rows.getString(column)).append(' ');
+    return text.toString().trim();
+  }
+
+  private static void checkMetadata(Connection connection) throws SQLException {
+    connection.createStatement().execute(
+        "CREATE TABLE described (a INT, b TEXT, c TEXT, PRIMARY KEY (b, a), FOREIGN KEY (c, a) REFERENCES described)");
+    DatabaseMetaData metadata = connection.getMetaData();
+    checkEqual("int4 text text", joinColumn(metadata.getColumns(null, "public", "described", "%"), "TYPE_NAME"));
+    checkEqual("b a", joinColumn(metadata.getPrimaryKeys(null, "public", "described"), "COLUMN_NAME"));
+    checkEqual("c a", joinColumn(metadata.getImportedKeys(null, "public", "described"), "FKCOLUMN_NAME"));
+    checkEqual("b a", joinColumn(metadata.getIndexInfo(null, "public", "described", false, false), "COLUMN_NAME"));
+    checkEqual(true, metadata.getSQLKeywords().contains("ilike"));
   }
 
   private static void addBatch(PreparedStatement insert, int first, int count) throws SQLException {

@@ -22,13 +22,12 @@ def test_generated_constraint_name_is_taken(run_sql, name, column):
     assert run_sql(f"SELECT count(*) FROM pg_class WHERE relname = '{name}'").fetchall() == [(1,)]
 
 
-@pytest.mark.parametrize("keys", ["@t (lower(email))", "@t (email, id)", "@t (email) WHERE id > 0",
-                                  "@t (email COLLATE NOCASE)", "@u (email)"])
-def test_other_index_is_not_skipped_after_a_rename(run_sql, keys):
-    run_sql("CREATE TABLE @t (id INT, mail TEXT UNIQUE); CREATE TABLE @u (email TEXT)")
-    run_sql("ALTER TABLE @t RENAME mail TO email")
-    with pytest.raises(psycopg.errors.DuplicateTable):
-        run_sql(f"CREATE UNIQUE INDEX IF NOT EXISTS @t_email_key ON {keys}")
+def test_generated_name_does_not_follow_a_rename(run_sql):
+    run_sql("CREATE TABLE @t (id INT, mail TEXT UNIQUE); ALTER TABLE @t RENAME mail TO email")
+    run_sql("CREATE UNIQUE INDEX IF NOT EXISTS @t_email_key ON @t (id)")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        run_sql("INSERT INTO @t VALUES (1, 'a'), (1, 'b')")
+    run_sql("ALTER TABLE @t DROP CONSTRAINT @t_mail_key")
 
 
 def test_existing_index_keeps_a_name_that_a_rename_generates(run_sql):

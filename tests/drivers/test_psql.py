@@ -26,7 +26,8 @@ def test_describes_tables_and_indexes(run_psql, unique_name):
     assert ["public", unique_name, "table"] in [row[:3] for row in split_cells(run_psql(r"\dt").stdout)]
     assert f"{unique_name}_by_name" in run_psql(r"\di").stdout
     description = run_psql(rf"\d {unique_name}").stdout
-    assert ["name", "character varying(80)", "", "not null", "'x'"] in split_cells(description)
+    assert ["name", "character varying(80)", "", "not null", "'x'::character varying"] in (
+        split_cells(description))
     assert f"{unique_name}_by_name" in description
 
 

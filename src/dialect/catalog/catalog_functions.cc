@@ -201,7 +201,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"format_type", {{kOid, kInt4}}, kText, format_type},
       {"pg_get_expr", {{kText, kOid}, {kText, kOid, kBoolean}}, kText, get_expression},
       {"pg_get_constraintdef", {{kOid}, {kOid, kBoolean}}, kText, get_constraint_definition},
-      {"pg_get_indexdef", {{kOid}, {kOid, kInt4, kBoolean}}, kText, get_index_definition},
+      {"pg_get_indexdef", {{kOid}, {kOid, kInt8, kBoolean}}, kText, get_index_definition},
       {"pg_get_viewdef", {{kOid}, {kOid, kBoolean}, {kText}, {kText, kBoolean}}, kText, get_view_definition},
       {"pg_get_triggerdef", {{kOid}, {kOid, kBoolean}}, kText, get_trigger_definition},
       {"pg_get_function_arguments", {{kOid}}, kText, get_procedure_arguments},

@@ -39,6 +39,20 @@ std::string format_typed_literal(Schema& schema, const Token& literal, Type type
   return format_constant(schema, std::get<std::string>(value), type);
 }
 
+// From the names of types and sequences. qualify_default restores it.
+std::string remove_public_schema(std::string_view expression) {
+  const TokenCursor cursor(expression);
+  std::vector<TextEdit> edits;
+  for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    if (cursor.get_token(index - 1).is("::") && token.is("public") && cursor.get_token(index + 1).is("."))
+      edits.push_back({{index, index + 2}, ""});
+    if (cursor.get_token(index - 2).is("nextval") && token.text.starts_with("'public."))
+      edits.push_back({{index, index + 1}, "'" + std::string(split_once(token.text, '.').second)});
+  }
+  return apply_text_edits(cursor, edits);
+}
+
 std::string format_number_literal(Schema& schema, const std::string& text) {
   int64_t integer = 0;
   if (!parse_number(text, integer)) return format_constant(schema, text, Type::kNumeric);
@@ -83,7 +97,7 @@ std::string enclose_expression(const std::string& expression) {
 }
 
 std::string format_default(Schema& schema, std::string_view source, const DeclaredType& type) {
-  const std::string text = normalize_expression(source);
+  const std::string text = normalize_expression(remove_public_schema(source));
   TokenCursor cursor(text);
   const Token first = cursor.peek_token();
   const uint32_t token_count = cursor.get_token_count();

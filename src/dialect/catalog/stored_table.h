@@ -50,6 +50,8 @@ struct StoredTable {
   std::vector<StoredConstraint> constraints;  // In the order of the text.
   bool has_rowid = true;
   bool is_strict = false;
+  // If `name` had no quotes: its spelling. SQLite compares that with sqlite_schema.tbl_name, with its case.
+  std::string unquoted_name;
 
   const StoredConstraint* find_primary_key() const;
 };

@@ -79,7 +79,7 @@ void Resolver::translate_create_index() {
     rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
   }
   std::vector<Expression> expressions = parse_index_keys();
-  erase_index_options(scope.sources.front());
+  std::vector<std::string> column_names = erase_index_options(scope.sources.front());
   for (Expression& expression : expressions) {
     resolve_immutable(expression, [&] { resolve_expression(expression, scope); });
     if (expression.is_flexible && context_.typing == Typing::kStrict) {
@@ -97,7 +97,9 @@ void Resolver::translate_create_index() {
   }
   cursor_.expect_end();
   if (name.name_range.is_empty()) {
-    context_.created_name = generate_index_name(table.name, expressions, scope);
+    for (size_t index = 0; index < expressions.size(); ++index)
+      column_names.insert(column_names.begin() + static_cast<ptrdiff_t>(index), get_column_name(expressions[index], scope));
+    context_.created_name = generate_index_name(table.name, std::move(column_names));
     rewriter_.replace_token(on_index, quote_identifier(context_.created_name) + " ON");
   } else if (has_current_rules()) {
     // An index is in its table's schema.
@@ -128,10 +130,11 @@ std::vector<Expression> Resolver::parse_index_keys() {
   return keys;
 }
 
-void Resolver::erase_index_options(const Source& table) {
+std::vector<std::string> Resolver::erase_index_options(const Source& table) {
   const uint32_t begin = cursor_.get_index();
-  for (const std::string& name :
-       cursor_.accept_token("INCLUDE") ? cursor_.read_name_list() : std::vector<std::string>()) {
+  std::vector<std::string> names;
+  if (cursor_.accept_token("INCLUDE")) names = cursor_.read_name_list();
+  for (const std::string& name : names) {
     if (find_by_name(table.columns, name) == nullptr)
       cursor_.throw_error(begin, sqlstate::kUndefinedColumn,
                           fmt::format("column {} does not exist", quote_for_message(name)));
@@ -141,17 +144,13 @@ void Resolver::erase_index_options(const Source& table) {
   cursor_.accept_sequence({"NULLS", "DISTINCT"});
   skip_storage_parameters(cursor_);
   rewriter_.erase_range(cursor_.get_range_from(begin));
+  return names;
 }
 
-std::string Resolver::generate_index_name(const std::string& table, std::span<const Expression> keys,
-                                          const Scope& scope) {
-  std::vector<std::string> names;
-  for (const Expression& key : keys) {
-    std::string stem = get_column_name(key, scope);
-    if (stem.starts_with('?')) stem = "expr";
-    std::string name = stem;
-    for (int number = 1; std::ranges::count(names, name) != 0; ++number) name = stem + std::to_string(number);
-    names.push_back(std::move(name));
+std::string Resolver::generate_index_name(const std::string& table, std::vector<std::string> names) {
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    const std::string stem = *name = name->starts_with('?') ? "expr" : *name;
+    for (int number = 1; std::find(names.begin(), name, *name) != name; ++number) *name = stem + std::to_string(number);
   }
   return generate_relation_name(context_.schema,
                                 context_.schema.find_catalog_entry({ObjectKind::kTable}, table)

@@ -336,9 +336,9 @@ class Resolver {
   Source get_source(const TableReference& table);
   void translate_create_index();
   std::vector<Expression> parse_index_keys();
-  void erase_index_options(const Source& table);
-  std::string generate_index_name(const std::string& table, std::span<const Expression> keys,
-                                  const Scope& scope);
+  // Returns the names in INCLUDE.
+  std::vector<std::string> erase_index_options(const Source& table);
+  std::string generate_index_name(const std::string& table, std::vector<std::string> names);
   // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.
   void resolve_immutable(Expression& expression, const std::function<void()>& resolve);
   void translate_create_view();

@@ -133,7 +133,6 @@ class ActivityCursor {
   explicit ActivityCursor(TransactionContext& context) : context_(context) {}
 
   static void choose_index(sqlite3_index_info& /*info*/) {}
-  template <typename Arguments>
   void start_scan(int /*index_number*/, std::span<Value> /*arguments*/) {
     if (!rows_) rows_ = Rows::list_rows(context_);
     index_ = 0;

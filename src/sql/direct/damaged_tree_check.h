@@ -26,7 +26,7 @@ class DamagedTreeCheck {
     storage::StatementPages pages(transaction);
     const bool is_table = take_byte() % 2 == 0;
     const KeyOrder order(is_table ? std::vector<FieldOrder>() : std::vector<FieldOrder>(2));
-    const PageNumber root = is_table ? 2 : 3;
+    const PageNumber root = is_table ? 4 : 5;  // Behind the catalog and its index.
     for (size_t count = take_byte() % 24; count > 0; --count) {
       const PageNumber number = take_byte() % 4 == 0 ? root : 2 + take_byte() % database_.used_page_count;
       // Headers and cell pointers are at the start of a page.

@@ -148,7 +148,7 @@ void rebuild_table(TransactionContext& context, StoredTable table, const std::st
     context.schema.clear();
     copy_rows(context, table, column, expression);
     if (context.schema.find_table("sqlite_sequence") != nullptr) {
-      connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1", {table.name});
+      connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1", {name});
       connection.run_query("UPDATE sqlite_sequence SET name = ?1 WHERE name = ?2",
                            {table.name, kReplacedTable});
     }

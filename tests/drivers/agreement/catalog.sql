@@ -10,6 +10,6 @@ SELECT table_name::text, table_type::text FROM information_schema.tables WHERE t
 SELECT constraint_name::text, column_name::text, ordinal_position::int FROM information_schema.key_column_usage WHERE table_schema = 'public';
 SELECT 'int4'::regtype, 'varchar'::regtype::oid, 23::regtype::text, to_regtype('missing'), $1::regclass::text, quote_ident('Order'), current_schemas(true)::text \bind public.users;
 ALTER TABLE w DROP i; ALTER TABLE w ADD x SERIAL; SELECT attname::text, attnum FROM pg_attribute WHERE attrelid = 'w'::regclass AND attnum > 0 AND NOT attisdropped; SELECT column_default::text FROM information_schema.columns WHERE table_name = 'w' AND column_name = 'x';
-SELECT table_name::text FROM information_schema.tables WHERE (table_schema = $1 AND table_name = 't') OR (table_schema = $2 AND table_name = 'w') \bind public public;
+SELECT table_name::text FROM information_schema.tables WHERE (table_schema = $1::text AND table_name = 't') OR (table_schema = $2::text AND table_name = 'w') \bind public public;
 SELECT (e).x::int, n::int FROM (SELECT information_schema._pg_expandarray(indkey) AS e, (information_schema._pg_expandarray(indkey)).n FROM pg_index WHERE indrelid = 'reports'::regclass) keys;
 SELECT current_setting('TimeZone'), current_setting('app.missing', true), pg_backend_pid() > 0;

@@ -13,6 +13,7 @@ ALTER TABLE expenses ADD FOREIGN KEY (user_id) REFERENCES users (id) ON DELETE S
 ALTER TABLE expenses RENAME TO costs; ALTER TABLE costs RENAME cents TO minor_units; SELECT * FROM report_totals; ALTER INDEX expenses_by_time RENAME TO by_time; SELECT indexname::text FROM pg_indexes WHERE tablename = 'costs'; ALTER VIEW report_totals RENAME TO totals; SELECT * FROM totals;
 ALTER TABLE expenses DROP cents CASCADE; SELECT to_regclass('report_totals') IS NULL;
 DROP TABLE users CASCADE; INSERT INTO reports (id, user_id) VALUES (1, 99) RETURNING *; DROP TABLE IF EXISTS missing, reports, expenses CASCADE; SELECT count(*) FROM pg_views WHERE schemaname = 'public';
+CREATE TABLE Fees (Id SERIAL, Rate INT UNIQUE CHECK (Rate > 0)); CREATE INDEX ByRate ON Fees ((Rate + Id)); INSERT INTO Fees VALUES (1, 2); ALTER TABLE Fees RENAME Rate TO Price; ALTER TABLE Fees ALTER Price TYPE NUMERIC; SELECT * FROM Fees; DROP TABLE Fees; CREATE TABLE ByRate (a INT);
 TRUNCATE users CASCADE; SELECT count(*) FROM expenses;
 CREATE TABLE c (id SERIAL, n INT); INSERT INTO c (n) VALUES (1), (2); TRUNCATE c, rates RESTART IDENTITY; INSERT INTO c (n) VALUES (3) RETURNING *;
 CREATE OR REPLACE VIEW v AS SELECT id FROM users; CREATE VIEW v2 AS SELECT * FROM v; CREATE OR REPLACE VIEW v AS SELECT manager_id AS id, email FROM users; SELECT * FROM v; SELECT * FROM v2 ORDER BY id;

@@ -1,0 +1,94 @@
+"""Clients that read the catalog get from a cluster what they get from PostgreSQL."""
+
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+import sqlalchemy as sa
+from psycopg.conninfo import conninfo_to_dict
+
+from support.postgres import PROGRAM_DIRECTORY, create_database
+from support.sql import expect_sqlstate
+
+SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + """
+    CREATE TYPE mood AS ENUM ('sad', 'happy');
+    CREATE SCHEMA audit;
+    CREATE TABLE audit.events (id SERIAL PRIMARY KEY, user_id BIGINT REFERENCES users, mood mood DEFAULT 'sad',
+                               tags TEXT[], number INT GENERATED ALWAYS AS IDENTITY, "Due" INTERVAL);
+    INSERT INTO audit.events (user_id, tags, "Due") VALUES (1, '{a,b}', '1 day'), (2, NULL, NULL);
+    COMMENT ON COLUMN users.email IS 'It''s unique';
+    ALTER TABLE expenses DROP miles, ADD is_billed BOOLEAN DEFAULT false, ALTER is_billed SET DEFAULT true;
+"""
+TABLES = ["t", "users", "reports", "expenses", "rates", "audit.events", "report_totals"]
+
+
+@pytest.fixture(scope="module")
+def connection_strings(postgres_database, cluster):
+    """The connection strings of PostgreSQL and of the cluster. Both have run SCHEMA_SCRIPT."""
+    both_strings = [postgres_database, cluster.nodes[-1].connection_string]
+    for connection_string in both_strings:
+        with psycopg.connect(connection_string) as connection:
+            connection.execute(SCHEMA_SCRIPT)
+    return both_strings
+
+
+def reflect_tables(connection_string):
+    engine = sa.create_engine("postgresql+psycopg2://", connect_args=conninfo_to_dict(connection_string))
+    inspector = sa.inspect(engine)
+    methods = [inspector.get_columns, inspector.get_pk_constraint, inspector.get_foreign_keys,
+               inspector.get_unique_constraints]
+    try:
+        return [repr(method(table, schema)) for schema in inspector.get_schema_names()
+                if schema != "information_schema"
+                for table in sorted(inspector.get_table_names(schema)) for method in methods]
+    finally:
+        engine.dispose()
+
+
+def read_tables(connection_string):
+    with psycopg.connect(connection_string) as connection:
+        return [connection.execute(f"SELECT row_value::text FROM {table} row_value ORDER BY 1").fetchall()
+                for table in TABLES]
+
+
+def copy_database(source, target):
+    dump = subprocess.run([PROGRAM_DIRECTORY / "pg_dump", source], check=True, stdout=subprocess.PIPE).stdout
+    subprocess.run(["psql", "--quiet", "--set=ON_ERROR_STOP=1", target], input=dump, check=True)
+
+
+def test_sqlalchemy_reflects_the_same_tables(connection_strings):
+    expected, actual = map(reflect_tables, connection_strings)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("command", [r"\d reports", r"\d audit.events", r"\d users_pkey", r"\dT", r"\di"])
+def test_psql_describes_the_same_objects(connection_strings, command):
+    expected, actual = (subprocess.check_output(["psql", "--command", command, connection_string], text=True)
+                        for connection_string in connection_strings)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("source_index, is_target_postgres", [(0, False), (1, False), (1, True)])
+def test_dump_restores_rows_keys_and_sequences(connection_strings, start_cluster, source_index,
+                                               is_target_postgres):
+    source = connection_strings[source_index]
+    target = (create_database(connection_strings[0]) if is_target_postgres
+              else start_cluster("--layout", "1").nodes[0].connection_string)
+    copy_database(source, target)
+    assert read_tables(target) == read_tables(source)
+    assert reflect_tables(target) == reflect_tables(source)
+    with psycopg.connect(target, autocommit=True) as connection:
+        assert connection.execute("INSERT INTO audit.events DEFAULT VALUES RETURNING id > 2").fetchone()[0]
+        with expect_sqlstate("23503"):
+            connection.execute("INSERT INTO audit.events (user_id) VALUES (99)")
+
+
+def test_execute_runs_a_prepared_statement(connection_strings):
+    with psycopg.connect(connection_strings[1], autocommit=True) as connection:
+        connection.execute("PREPARE find (int) AS SELECT -$1, email FROM users WHERE id = -$1 OR name = $2")
+        assert connection.execute("EXECUTE find (-1, 'a''b')").fetchall() == [(1, "owner@example.com")]
+        with expect_sqlstate("42601"):
+            connection.execute("EXECUTE find (1)")
+        with expect_sqlstate("26000"):
+            connection.execute("DEALLOCATE find; EXECUTE find (1, '')")
