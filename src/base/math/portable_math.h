@@ -6,6 +6,7 @@
 extern "C" {
 
 // Correctly rounded.
+double quorate_cbrt(double x);
 double quorate_exp(double x);
 double quorate_log(double x);
 double quorate_log2(double x);

@@ -45,6 +45,10 @@ double evaluate_function(Function function, Doubles... arguments) {
 
 }  // namespace
 
+double quorate_cbrt(double x) {
+  return evaluate_function(mpfr_cbrt, x);
+}
+
 double quorate_exp(double x) {
   return evaluate_function(mpfr_exp, x);
 }

@@ -46,6 +46,8 @@ struct RowFunction {
 
 // The functions of each subject.
 std::span<const RowFunction> get_array_row_functions();
+std::span<const RowFunction> get_string_row_functions();
+std::span<const RowFunction> get_regexp_row_functions();
 std::span<const RowFunction> get_json_row_functions();
 std::span<const RowFunction> get_time_row_functions();
 

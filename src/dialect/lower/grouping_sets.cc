@@ -19,7 +19,11 @@ class GroupingSetLowering {
       if (key->range.end > cursor.get_token_count())
         cursor.throw_unsupported(block_.range.begin,
                                  "a grouping set that refers to a column of * by its position");
-      key_indexes.push_back(find_key(get_identity(*key, cursor)));
+      size_t index = find_key(*key);
+      // Equal result columns are different keys.
+      if (index < keys_.size() && keys_[index] != key && is_output(key) && is_output(keys_[index]))
+        index = keys_.size();
+      key_indexes.push_back(index);
       if (key_indexes.back() == keys_.size()) keys_.push_back(key);
     }
     for (const std::vector<size_t>& term_indexes : block_.grouping_sets) {
@@ -70,6 +74,15 @@ class GroupingSetLowering {
            keys_.begin();
   }
 
+  size_t find_key(Expression& expression) const {
+    const auto key = std::ranges::find(keys_, &expression);
+    return key != keys_.end() ? key - keys_.begin() : find_key(get_identity(expression, cursor_));
+  }
+
+  bool is_output(const Expression* expression) const {
+    return std::ranges::count(scope_.outputs, expression, &OutputColumn::expression) != 0;
+  }
+
   std::string format_key(size_t identity, uint32_t token_index) const {
     const size_t index = find_key(identity);
     if (index == keys_.size())
@@ -102,9 +115,10 @@ class GroupingSetLowering {
       aggregates_.push_back(cursor_.get_text(expression.range));
     } else if (is_call && cursor_.get_token(expression.token_index).is("GROUPING")) {
       edits_.push_back({expression.range, format_grouping_call(expression)});
-    } else if (const size_t identity = get_identity(expression, cursor_);
-               expression.kind != ExpressionKind::kLiteral && find_key(identity) != keys_.size()) {
-      edits_.push_back({expression.range, format_key(identity, expression.range.begin)});
+    } else if (const size_t index = find_key(expression);
+               index < keys_.size() &&
+               (expression.kind != ExpressionKind::kLiteral || keys_[index] == &expression)) {
+      edits_.push_back({expression.range, format_column(1 + index)});
     } else {
       for (Expression* child : list_children(expression)) substitute_columns(*child);
     }

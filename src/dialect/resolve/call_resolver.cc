@@ -63,9 +63,10 @@ Type find_function_style_cast(const Expression& call, const std::string& name, c
 }
 
 // Leaves the part of quorate_pack's arguments that describes the set-returning `call`. See row_functions.h.
-void write_row_call(const Expression& call, std::string_view sql, bool passes_type, Rewriter& rewriter) {
+void write_row_call(const Expression& call, std::string_view sql, bool has_added_argument,
+                    Rewriter& rewriter) {
   const auto [name, extra_arguments] = split_once(sql, ',');
-  const size_t extra_count = std::ranges::count(sql, ',') + (passes_type ? 1 : 0);
+  const size_t extra_count = std::ranges::count(sql, ',') + (has_added_argument ? 1 : 0);
   std::string text = fmt::format("'{}', {}", name, call.operands.size() + extra_count);
   for (const Expression& argument : call.operands)
     text.append(", ").append(rewriter.render_range(argument.range));
@@ -229,6 +230,8 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
     if (signature.has_trait(kSqlite)) argument.type.typing = std::max(argument.type.typing, Typing::kLoose);
     if (parameter == kCommon) {
       common_arguments.push_back(&argument);
+    } else if (parameter == kChar && name == "octet_length") {
+      coercer_.restore_padding(argument);
     } else if (parameter == kChar && argument.type.declared == kPaddedCharType) {
       coercer_.make_comparable(argument);
     } else if (parameter == kAsText) {
@@ -301,19 +304,21 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (has_current_rules()) add_width_checks(call, name, signature, rewriter_);
   if (signature.has_trait(kPassesType))
     rewriter_.wrap_range(call.operands.back().range, "", fmt::format(", {}", get_type_oid(array_type)));
+  const bool has_c_collation = ValueType{.collation = derive_collation(call.operands)}.has_c_collation();
+  if (signature.has_trait(kPassesCollation))
+    rewriter_.wrap_range(call.operands.back().range, "", has_c_collation ? ", 1" : ", 0");
   if (!distinct_order.empty())
     rewriter_.wrap_range(call.operands.back().range, "", std::move(distinct_order));
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
-  if (!signature.ascii_sql.empty() &&
-      ValueType{.collation = derive_collation(call.operands)}.has_c_collation())
-    sql = signature.ascii_sql;
+  if (!signature.ascii_sql.empty() && has_c_collation) sql = signature.ascii_sql;
   if (sql == kPrefixedName) sql += name;
   // PostgreSQL puts each such element on a line of its own.
   if (name == "json_agg" && has_composite_argument) sql = "quorate_json_line_agg";
   if (signature.has_trait(kReturnsRows)) {
     call.row_signature = &signature;
-    return write_row_call(call, sql, signature.has_trait(kPassesType), rewriter_);
+    return write_row_call(
+        call, sql, signature.has_trait(kPassesType) || signature.has_trait(kPassesCollation), rewriter_);
   }
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   // SQLite allows DISTINCT only with one argument, and does not sort the values.

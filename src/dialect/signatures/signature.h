@@ -53,7 +53,9 @@ enum SignatureTrait : uint32_t {
   // The translation takes the OID of the kAnyArray type as a further argument.
   kPassesType = 1 << 11,
   kIdenticalArrays = 1 << 12,  // Its kAnyArray arguments are not converted.
-  kOrderSensitive = 1 << 13,   // An aggregate whose result shows that DISTINCT sorts its input.
+  // The translation takes a further argument: 1 under the collation "C", and otherwise 0.
+  kPassesCollation = 1 << 14,
+  kOrderSensitive = 1 << 13,  // An aggregate whose result shows that DISTINCT sorts its input.
 
 };
 

@@ -150,8 +150,12 @@ bool is_hexadecimal(std::string_view digits) {
 
 std::string parse_bytea(std::string_view text) {
   if (text.starts_with("\\x")) {
-    if (!is_hexadecimal(text.substr(2))) throw_invalid_input(text, Type::kBytea);
-    return boost::algorithm::unhex(std::string(text.substr(2)));
+    std::string digits;
+    for (const char character : text.substr(2)) {
+      if (digits.size() % 2 != 0 || !contains_character(" \t\r\n", character)) digits += character;
+    }
+    if (!is_hexadecimal(digits)) throw_invalid_input(text, Type::kBytea);
+    return boost::algorithm::unhex(digits);
   }
   std::string bytes;
   for (size_t offset = 0; offset < text.size();) {

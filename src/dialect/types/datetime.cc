@@ -8,6 +8,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/datetime_input.h"
 #include "dialect/types/types.h"
 
 namespace quorate::sql {
@@ -21,123 +22,77 @@ int64_t get_whole_seconds(int64_t time_us) {
   return (time_us - get_time_remainder(time_us, kMicrosecondsPerSecond)) / kMicrosecondsPerSecond;
 }
 
-class DatetimeParser {
+// Reads the stored forms and the common forms of ISO 8601 without allocating. Gives nothing for any other
+// text, be it valid or not.
+class IsoParser {
  public:
-  DatetimeParser(std::string_view text, Type type)
-      : text_(text), rest_(strip_whitespace(text)), type_(type) {}
+  explicit IsoParser(std::string_view text) : rest_(text) {}
 
-  int64_t parse_text(TimeZone zone) {
-    const int64_t date_us = read_date();
-    const bool has_separator = accept_text("T") || accept_text("t");
-    skip_spaces();
-    const int64_t time_of_day_us = has_separator || is_at_digit() ? read_time_of_day() : 0;
-    skip_spaces();
+  std::optional<int64_t> parse_timestamp(Type type, TimeZone zone) {
+    const int year = read_number("", 4, 9999);
+    const int month = read_number("-", 2, 12);
+    const int day = read_number("-", 2, 31);
+    const int64_t time_of_day_us =
+        consume_prefix(rest_, " ") || consume_prefix(rest_, "T") ? read_time_of_day() : 0;
     const std::optional<int64_t> offset_us = read_offset();
-    if (!rest_.empty()) throw_syntax_error();
-    if (type_ == Type::kDate) return date_us;
-    if (type_ == Type::kTimestamp) return add_time_units(date_us, time_of_day_us, 1);
-    if (offset_us) return add_time_units(date_us, time_of_day_us - *offset_us, 1);
-    return convert_to_utc(date_us + time_of_day_us, zone);
+    const absl::CivilDay date(year, month, day);
+    if (!is_valid_ || !rest_.empty() || year == 0 || date.month() != month || date.day() != day)
+      return std::nullopt;
+    const int64_t date_us = get_time_us(date);
+    if (type == Type::kDate) return date_us;
+    if (type == Type::kTimestamp) return add_time_units(date_us, time_of_day_us, 1);
+    return offset_us ? add_time_units(date_us, time_of_day_us - *offset_us, 1)
+                     : convert_to_utc(date_us + time_of_day_us, zone);
   }
 
-  int64_t parse_time() {
-    if (rest_.find_first_of("-/") == 4 && rest_.find(':') > 4 && rest_.size() > 9) {
-      read_date();
-      if (accept_text("T")) throw_syntax_error();
-      skip_spaces();
-    }
+  std::optional<int64_t> parse_time() {
     const int64_t time_us = read_time_of_day();
-    skip_spaces();
-    read_offset();
-    if (!rest_.empty()) throw_syntax_error();
-    return time_us;
+    return is_valid_ && rest_.empty() ? std::optional(time_us) : std::nullopt;
   }
 
  private:
-  bool accept_text(std::string_view prefix) { return consume_prefix(rest_, prefix); }
-  bool is_at_digit() const { return !rest_.empty() && absl::ascii_isdigit(rest_.front()); }
-  void skip_spaces() { rest_ = strip_leading_whitespace(rest_); }
-
-  int read_number(int min_digit_count, int max_digit_count, int max_value) {
+  int read_number(std::string_view prefix, size_t digit_count, int max_value) {
+    is_valid_ = is_valid_ && consume_prefix(rest_, prefix) && rest_.size() >= digit_count;
+    if (!is_valid_) return 0;
     int number = 0;
-    int digit_count = 0;
-    for (; digit_count < max_digit_count && is_at_digit(); ++digit_count) {
-      number = number * 10 + (rest_.front() - '0');
-      rest_.remove_prefix(1);
+    for (const char digit : rest_.substr(0, digit_count)) {
+      is_valid_ &= absl::ascii_isdigit(digit);
+      number = number * 10 + (digit - '0');
     }
-    if (digit_count < min_digit_count) throw_syntax_error();
-    if (number > max_value) throw_field_overflow();
+    rest_.remove_prefix(digit_count);
+    is_valid_ &= number <= max_value;
     return number;
   }
 
-  int64_t read_date() {
-    const int year = read_number(4, 4, 9999);
-    const std::string_view separator = rest_.starts_with('/') ? "/" : "-";
-    const bool is_compact = !accept_text(separator);
-    const int month = read_number(is_compact ? 2 : 1, 2, 12);
-    if (!is_compact && !accept_text(separator)) throw_syntax_error();
-    const int day = read_number(is_compact ? 2 : 1, 2, 31);
-    if (is_at_digit() || rest_.starts_with(separator)) throw_syntax_error();
-    const absl::CivilDay date(year, month, day);
-    if (date.month() != month || date.day() != day) throw_field_overflow();
-    return get_time_us(date);
-  }
-
   int64_t read_time_of_day() {
-    int64_t time_us = read_number(1, 2, 24) * kMicrosecondsPerHour;
-    const bool is_compact = !accept_text(":");
-    if (is_compact && type_ != Type::kTime) throw_syntax_error();
-    time_us += read_number(2, 2, 59) * kMicrosecondsPerMinute;
-    if (is_compact ? is_at_digit() : accept_text(":")) {
-      time_us += read_number(2, 2, 60) * kMicrosecondsPerSecond;
-      if (accept_text(".")) time_us += read_fraction();
-    }
-    if (time_us > kMicrosecondsPerDay) throw_field_overflow();
+    int64_t time_us = read_number("", 2, 23) * kMicrosecondsPerHour;
+    time_us += read_number(":", 2, 59) * kMicrosecondsPerMinute;
+    time_us += read_number(":", 2, 59) * kMicrosecondsPerSecond;
+    if (!consume_prefix(rest_, ".")) return time_us;
+    for (int64_t unit_us = kMicrosecondsPerSecond / 10;
+         unit_us > 0 && is_valid_ && !rest_.empty() && absl::ascii_isdigit(rest_.front()); unit_us /= 10)
+      time_us += read_number("", 1, 9) * unit_us;
     return time_us;
   }
 
-  int64_t read_fraction() {
-    const std::string_view digits = rest_.substr(0, rest_.find_first_not_of("0123456789"));
-    rest_.remove_prefix(digits.size());
-    // PostgreSQL rounds the nearest double, which decides the ties.
-    double fraction = 0;
-    parse_number(std::string("0.").append(digits), fraction);
-    return std::llrint(fraction * kMicrosecondsPerSecond);
-  }
-
   std::optional<int64_t> read_offset() {
-    if (accept_text("Z") || accept_text("z") || accept_text("UTC") || accept_text("GMT")) return 0;
-    const bool is_negative = accept_text("-");
-    if (!is_negative && !accept_text("+")) return std::nullopt;
-    int64_t offset_us = read_number(1, 2, 15) * kMicrosecondsPerHour;
-    if (accept_text(":") || is_at_digit()) offset_us += read_number(2, 2, 59) * kMicrosecondsPerMinute;
-    if (accept_text(":")) offset_us += read_number(2, 2, 59) * kMicrosecondsPerSecond;
+    if (consume_prefix(rest_, "Z")) return 0;
+    const bool is_negative = consume_prefix(rest_, "-");
+    if (!is_negative && !consume_prefix(rest_, "+")) return std::nullopt;
+    int64_t offset_us = read_number("", 2, 15) * kMicrosecondsPerHour;
+    if (!rest_.empty()) offset_us += read_number(":", 2, 59) * kMicrosecondsPerMinute;
     return is_negative ? -offset_us : offset_us;
   }
 
-  [[noreturn]] void throw_syntax_error() const {
-    throw SqlException(Error{.sqlstate = sqlstate::kInvalidDatetimeFormat,
-                             .message = fmt::format("invalid input syntax for type {}: {}",
-                                                    format_type_name({type_}), quote_for_message(text_)),
-                             .hint = type_ == Type::kTime
-                                         ? "Use the 24-hour clock, such as 23:30 or 23:30:00.25."
-                                         : "Use ISO 8601, such as 2026-04-15 or 2026-04-15 23:30:00-04:00."});
-  }
-
-  [[noreturn]] void throw_field_overflow() const {
-    throw SqlException(sqlstate::kDatetimeFieldOverflow,
-                       "date/time field value out of range: " + quote_for_message(text_));
-  }
-
-  std::string_view text_;
   std::string_view rest_;
-  Type type_;
+  bool is_valid_ = true;
 };
 
 }  // namespace
 
 int64_t parse_datetime(std::string_view text, Type type, TimeZone zone) {
-  return DatetimeParser(text, type).parse_text(zone);
+  const std::optional<int64_t> time_us = IsoParser(text).parse_timestamp(type, zone);
+  return time_us ? *time_us : decode_datetime(text, type, zone);
 }
 
 std::string format_datetime(int64_t time_us, Type type) {
@@ -160,7 +115,8 @@ std::string format_local_timestamp(int64_t time_us, TimeZone zone) {
 }
 
 int64_t parse_time_of_day(std::string_view text) {
-  return DatetimeParser(text, Type::kTime).parse_time();
+  const std::optional<int64_t> time_us = IsoParser(text).parse_time();
+  return time_us ? *time_us : decode_datetime(text, Type::kTime, {});
 }
 
 std::string format_time_of_day(int64_t time_us) {

@@ -18,8 +18,8 @@ constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
 constexpr int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
 constexpr int64_t kPostgresEpochUs = 946'684'800 * kMicrosecondsPerSecond;  // 2000-01-01
 
-// Reads ISO 8601 text. Only kTimestampTz applies the offset, or `zone` if there is none. kDate drops the time
-// of day.
+// Reads PostgreSQL's input. Only kTimestampTz applies the offset, or `zone` if there is none. kDate drops the
+// time of day.
 int64_t parse_datetime(std::string_view text, Type type, TimeZone zone = {});
 
 // The stored form of `type`, which is kDate, kTimestamp or kTimestampTz.
@@ -28,8 +28,8 @@ std::string format_datetime(int64_t time_us, Type type);
 // The output form of a TIMESTAMPTZ, such as "2026-04-15 19:30:00-04".
 std::string format_local_timestamp(int64_t time_us, TimeZone zone);
 
-// A TIME is the microseconds since midnight, up to and including a whole day. The parser takes
-// 09:30[:00[.25]] and 0930[00], and ignores a preceding date and a following offset.
+// A TIME is the microseconds since midnight, up to and including a whole day.  The parser ignores a date and
+// a zone.
 int64_t parse_time_of_day(std::string_view text);
 std::string format_time_of_day(int64_t time_us);
 

@@ -161,6 +161,9 @@ std::optional<TimeZone> TimeZone::parse_specification(std::string_view name, Tim
   if (session_zone.region_index_ >= 0 && name.size() < 6 && name.find('/') == std::string_view::npos)
     offset_s = find_used_abbreviation(get_region_rules(session_zone.region_index_), upper_name, time_s);
   if (!offset_s) offset_s = find_abbreviation(upper_name);
+  // PostgreSQL reads this abbreviation as the region that uses it.
+  if (!offset_s && upper_name == "MSK")
+    offset_s = find_used_abbreviation(get_region_rules(*find_region("Europe/Moscow")), upper_name, time_s);
   if (!offset_s && find_region(name)) return parse_name(name);
   if (!offset_s) offset_s = parse_posix_offset(name);
   return offset_s ? std::optional(make_fixed(*offset_s)) : std::nullopt;

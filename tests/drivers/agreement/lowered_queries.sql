@@ -33,3 +33,6 @@ SELECT id FROM expenses GROUP BY ROLLUP (user_id);
 SELECT merchant FROM expenses GROUP BY ROLLUP (id);
 SELECT grouping(id) FROM expenses GROUP BY ROLLUP (user_id);
 DELETE FROM expenses USING reports WHERE id = 1;
+
+-- expect: answer
+SELECT 1 AS one, id AS a, id AS b FROM t GROUP BY a, ROLLUP (one, b) ORDER BY 2, 1, 3;
