@@ -45,6 +45,7 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
     translation.result_types.push_back(column.type.declared);
   }
   translation.has_index_predicate = context.has_index_predicate;
+  translation.steps = std::exchange(context.steps, {});
   resolver.render_text(translation);
   return translation;
 }

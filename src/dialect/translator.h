@@ -36,6 +36,11 @@ inline constexpr std::string_view kComparedStarComment = " /* quorate_compared_s
 struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;
+  // Of a statement with writes in its WITH clause: the statements to run before `text`, of which only `text`
+  // and
+  // `has_index_predicate` are set. The rows of each, packed by append_packed_values, are a further parameter
+  // of all later ones.
+  std::vector<Translation> steps;
   // One a parameter. Pass each value through convert_parameter_value before binding it.
   std::vector<Type> parameter_types;
   std::vector<ParameterColumn> parameter_columns;

@@ -73,6 +73,7 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
     throw SqlException(std::move(error));
   }
   adopt_sqlite_columns();
+  if (!translation_.steps.empty()) compile_steps();
   // These rewrite whole rows of sqlite_schema, but evaluate nothing of the user's.
   if (verb_.starts_with("ALTER") || verb_.starts_with("DROP")) return;
   exposes_page_numbers_ =
@@ -116,6 +117,8 @@ void CompiledStatement::adopt_sqlite_columns() {
 }
 
 uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResult* result) {
+  std::vector<Value> extended_parameters;
+  if (!steps_.empty()) parameters = extended_parameters = run_steps(parameters);
   sqlite3_stmt* statement = prepared_.handle.get();
   const bool is_write = sqlite3_stmt_isexplain(statement) == 0 && sqlite3_stmt_readonly(statement) == 0;
   if (is_write) context_.check_may_write(verb_, Role::kReadWrite);

@@ -23,6 +23,9 @@ class CompiledStatement {
   std::vector<direct::SeekTemplate> list_seeks() const;
 
  private:
+  void compile_steps();
+  // Returns `parameters`, and the rows of each step.
+  std::vector<Value> run_steps(std::span<const Value> parameters);
   void adopt_sqlite_columns();
   void apply_write_plan();
   uint64_t run_on_either_path(std::span<const Value> parameters, StatementResult* result);
@@ -33,6 +36,7 @@ class CompiledStatement {
   TransactionContext& context_;
   std::string verb_;
   Translation translation_;
+  std::vector<std::unique_ptr<CompiledStatement>> steps_;  // See Translation::steps.
   PreparedStatement prepared_;
   StatementHandle result_query_;  // See WritePlan.
   std::vector<std::string> orphan_queries_;

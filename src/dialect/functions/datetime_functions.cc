@@ -30,8 +30,14 @@ Value add_to_days(Arguments arguments) {
   return add_days(arguments);
 }
 
+Value test_finite(Arguments arguments) {
+  return int64_t{!get_text_argument(arguments[0]).ends_with("infinity")};
+}
+
 Value subtract_dates(Arguments arguments) {
-  return (get_time_argument(arguments[0]) - get_time_argument(arguments[1])) / kMicrosecondsPerDay;
+  return (require_finite_time(get_time_argument(arguments[0])) -
+          require_finite_time(get_time_argument(arguments[1]))) /
+         kMicrosecondsPerDay;
 }
 
 // Takes a time, an interval, and 1 to add it or -1 to subtract it.
@@ -81,6 +87,7 @@ Value compute_local_nullif(Arguments arguments) {
 constexpr bool kUsesTimeZone = true;
 
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
+    {"quorate_isfinite", 1, call_strict<test_finite>},
     {"quorate_add_days", 2, call_strict<add_days>},
     {"quorate_add_to_days", 2, call_strict<add_to_days>},
     {"quorate_subtract_dates", 2, call_strict<subtract_dates>},
@@ -112,6 +119,7 @@ int64_t get_time_argument(Value& argument) {
 
 Value get_local_bound(Arguments arguments) {
   const int64_t time_us = get_time_argument(arguments[0]);
+  if (is_infinite_time(time_us)) return format_timestamp(time_us);
   const auto apply_offset_of = [&](int64_t day_count) {
     const int64_t shift_us = day_count * kMicrosecondsPerDay;
     return convert_to_local(time_us + shift_us, get_session_time_zone()) - shift_us;
@@ -119,7 +127,7 @@ Value get_local_bound(Arguments arguments) {
   const auto [lower_us, upper_us] =
       std::minmax({apply_offset_of(-2), apply_offset_of(0), apply_offset_of(2)});
   std::string bound = format_timestamp(get_integer_argument(arguments[1]) != 0 ? upper_us : lower_us);
-  return bound.starts_with("10000") ? "9999-12-31 24:00:00" : std::move(bound);
+  return bound.starts_with(kYear10000Prefix) ? "9999-12-31 24:00:00" : std::move(bound);
 }
 
 std::span<const ScalarFunction> get_datetime_functions() {

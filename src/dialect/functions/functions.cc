@@ -80,7 +80,34 @@ Value convert_to_number(Arguments arguments) {
   return std::move(arguments[0]);
 }
 
+// pg_input_is_valid. Takes a text and the name of a type.
+Value test_input(Arguments arguments) {
+  const std::string& name = get_text_argument(arguments[1]);
+  DeclaredType type = parse_written_type(name);
+  if (type.type == Type::kUnknown) throw SqlException(make_unknown_type_error(name));
+  type.is_exact = type.type == Type::kNumeric;
+  // PostgreSQL has more values than Quorate: infinite and huge numbers, far years and nested arrays.
+  const std::string text = to_lower(get_text_argument(arguments[0]));
+  try {
+    check_array_input(text, type.type);
+    convert_input_value(arguments[0], type);
+    return int64_t{1};
+  } catch (const SqlException& exception) {
+    const Error& error = exception.get_error();
+    const bool is_unsupported = (is_number_type(type.type) && (text.find("nan") != std::string::npos ||
+                                                               text.find("inf") != std::string::npos)) ||
+                                (type.type == Type::kNumeric &&
+                                 ((type.length < 0 && error.sqlstate == sqlstate::kNumericValueOutOfRange) ||
+                                  text.find_first_of("_xob") != std::string::npos)) ||
+                                get_element_type(type.type) != Type::kUnknown ||
+                                error.message.find("years 1 to 9999") != std::string::npos;
+    if (is_unsupported || !error.sqlstate.starts_with("22")) throw;
+    return int64_t{0};
+  }
+}
+
 constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
+    {"quorate_pg_input_is_valid", 2, call_strict<test_input>, true},
     {"quorate_assign", 5, call_strict<call_conversion<assign_value>>},
     {"quorate_cast", 5, call_strict<call_conversion<cast_value>>},
     {"quorate_local_assign", 5, call_strict<call_conversion<assign_value, true>>, true},

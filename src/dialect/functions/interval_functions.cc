@@ -73,8 +73,10 @@ Value truncate_argument(Arguments arguments) {
 }
 
 Value subtract_timestamps(Arguments arguments) {
-  const Interval difference = Interval::make_checked(
-      0, 0, WideCount{get_time_argument(arguments[0])} - get_time_argument(arguments[1]));
+  const Interval difference =
+      Interval::make_checked(0, 0,
+                             require_finite_time(get_time_argument(arguments[0])) -
+                                 require_finite_time(get_time_argument(arguments[1])));
   return format_interval(justify_interval(difference, /*carries_hours=*/true, /*carries_days=*/false));
 }
 
@@ -206,8 +208,8 @@ Value find_time_bin(Arguments arguments) {
   if (stride_us <= 0)
     throw SqlException(sqlstate::kDatetimeFieldOverflow, "stride must be greater than zero");
   const int64_t time_us = get_time_argument(arguments[1]);
-  const auto remainder_us =
-      static_cast<int64_t>((WideCount{time_us} - get_time_argument(arguments[2])) % stride_us);
+  if (is_infinite_time(time_us)) return format_timestamp(time_us);
+  const int64_t remainder_us = (time_us - require_finite_time(get_time_argument(arguments[2]))) % stride_us;
   return format_timestamp(
       add_time_units(time_us, remainder_us < 0 ? remainder_us + stride_us : remainder_us, -1));
 }
@@ -232,7 +234,8 @@ Value test_overlap(Arguments arguments) {
 
 // The key of a window whose RANGE has an interval as its offset. Takes a value and its type's OID.
 Value count_microseconds(Arguments arguments) {
-  if (arguments[1] != Value(int64_t{get_type_oid(Type::kInterval)})) return get_time_argument(arguments[0]);
+  if (arguments[1] != Value(int64_t{get_type_oid(Type::kInterval)}))
+    return require_finite_time(get_time_argument(arguments[0]));
   return Interval::make_checked(0, 0, get_interval_argument(arguments[0]).get_span_us()).duration_us;
 }
 

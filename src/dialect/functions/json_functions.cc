@@ -130,7 +130,23 @@ std::unique_ptr<RowSource> open_parts(Arguments arguments) {
   return make_list_source(std::move(values));
 }
 
+// The input of json_to_record, or if the second argument is true, of json_to_recordset.
+std::unique_ptr<RowSource> open_objects(Arguments arguments) {
+  const std::string& json = get_text_argument(arguments[0]);
+  const bool is_set = get_boolean_argument(arguments[1]);
+  if (is_set && get_json_kind(json) != JsonKind::kArray)
+    throw_invalid_argument("a set of records must be a JSON array");
+  std::vector<Value> objects;
+  for (const JsonPart& part : is_set ? list_json_parts(json) : std::vector<JsonPart>{{"", json}}) {
+    if (get_json_kind(part.value) != JsonKind::kObject)
+      throw_invalid_argument("a record must be a JSON object");
+    objects.emplace_back(std::string(part.value));
+  }
+  return make_list_source(std::move(objects));
+}
+
 constexpr auto kRowFunctions = std::to_array<RowFunction>({
+    {"json_objects", 2, open_objects},
     {"json_array_elements", 1, open_parts<false, JsonKind::kArray, false, true>},
     {"jsonb_array_elements", 1, open_parts<true, JsonKind::kArray, false, true>},
     {"json_array_elements_text", 1, open_parts<false, JsonKind::kArray, false, true, true>},

@@ -178,6 +178,21 @@ Value edit_path(Arguments arguments) {
   return edit.path.empty() || cannot_change ? json : normalize_jsonb(edit_value(json, edit, 0));
 }
 
+// SET value[key] = new_value.
+Value assign_member(Arguments arguments) {
+  if (is_null(arguments[1]))
+    throw SqlException(sqlstate::kNullValueNotAllowed, "jsonb subscript in assignment must not be null");
+  const std::string_view json =
+      is_null(arguments[0]) ? "{}" : std::string_view(get_text_argument(arguments[0]));
+  if (get_json_kind(json) != kObject)
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "a subscript in an assignment is supported only for a jsonb object");
+  std::vector<JsonPart> parts = list_json_parts(json);
+  parts.push_back({get_text_argument(arguments[1]),
+                   is_null(arguments[2]) ? "null" : std::string_view(get_text_argument(arguments[2]))});
+  return normalize_jsonb(join_json_parts(parts, kObject, /*has_spaces=*/true));
+}
+
 Value delete_element(Arguments arguments) {
   if (get_json_kind(get_text_argument(arguments[0])) != kArray)
     throw_invalid_argument("cannot delete from a non-array using integer index");
@@ -253,6 +268,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_jsonb_exists", 2, call_strict<test_existence<false, false>>},
     {"quorate_jsonb_exists_any", 2, call_strict<test_existence<true, false>>},
     {"quorate_jsonb_exists_all", 2, call_strict<test_existence<true, true>>},
+    {"quorate_jsonb_assign", 3, assign_member},
     {"quorate_jsonb_concat", 2, call_strict<concatenate_values>},
     {"quorate_jsonb_delete_name", 2, call_strict<delete_names<false>>},
     {"quorate_jsonb_delete_names", 2, call_strict<delete_names<true>>},

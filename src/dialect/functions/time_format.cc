@@ -148,6 +148,7 @@ class TimeFormatter {
 template <bool has_zone>
 Value format_time(Arguments arguments) {
   const int64_t time_us = get_time_argument(arguments[0]);
+  if (is_infinite_time(time_us)) return {};
   const TimeZone zone = has_zone ? get_session_time_zone() : TimeZone();
   const int64_t local_us = convert_to_local(time_us, zone);
   const absl::CivilSecond time = get_civil_time(add_time_units(local_us, 0, 1));

@@ -43,6 +43,7 @@ Translation translate_lowered(std::string_view text, ResolverContext& context,
     context.parameter_columns.clear();
     context.parameter_assignments.clear();
     context.argument_types.clear();
+    context.steps.clear();
   }
   throw SqlException(sqlstate::kProgramLimitExceeded,
                      fmt::format("rewriting the statement exceeds the limit of {} passes or {} bytes",

@@ -126,10 +126,10 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   std::string name = to_lower(get_name(call));
   if (!call.is_table_function && has_signature_trait(name, kReturnsRows)) {
     const Clause clause = scope.progress.clause;
-    if (scope.block != nullptr &&
-        (clause == Clause::kItems || clause == Clause::kOrderBy || clause == Clause::kGroupBy))
-      lower_set_returning_items(*scope.block, cursor_);
-    cursor_.throw_unsupported(call.token_index, "a set-returning function outside FROM and a select list");
+    if (scope.block == nullptr ||
+        (clause != Clause::kItems && clause != Clause::kOrderBy && clause != Clause::kGroupBy))
+      cursor_.throw_unsupported(call.token_index, "a set-returning function outside FROM and a select list");
+    scope.progress.set_call_token_indexes.push_back(call.token_index);  // resolve_select lowers it.
   }
   const bool may_aggregate = has_signature_trait(name, kAggregate);
   const std::optional<ProgressSnapshot> snapshot =

@@ -66,12 +66,29 @@ void Resolver::resolve_array_value(Expression& array, const Scope& scope) {
   rewriter_.replace_token(array.range.end - 1, ")");
 }
 
+// Among the fields of a row, table.* stands for the table's columns.
+void Resolver::resolve_row_fields(std::span<Expression> fields, const Scope& scope) {
+  for (Expression& field : fields) {
+    const Source* source =
+        field.kind == ExpressionKind::kColumn && cursor_.get_token(field.token_index).is("*")
+            ? scope.find_source(get_qualifier(field))
+            : nullptr;
+    if (source != nullptr) {
+      std::vector<std::string> references;
+      for (const ResolvedColumn& column : source->columns) {
+        if (!column.is_hidden)
+          references.push_back(quote_identifier(source->name) + "." + quote_identifier(column.name));
+      }
+      restart_translation(cursor_, {{field.range, fmt::to_string(fmt::join(references, ", "))}});
+    }
+    resolve_expression(field, scope);
+  }
+}
+
 void Resolver::resolve_record_value(Expression& row, const Scope& scope) {
-  resolve_expressions(row.operands, scope);
+  resolve_row_fields(row.operands, scope);
   std::vector<std::string> names;
-  for (const Expression& field : row.operands) {
-    if (field.kind == ExpressionKind::kColumn && get_name(field) == "*")
-      cursor_.throw_unsupported(field.range.begin, "table.* inside a row");
+  while (names.size() < row.operands.size()) {
     names.push_back(fmt::format("f{}", names.size() + 1));
   }
   rewriter_.overwrite_range(row.range, format_record(get_pointers(row.operands), names, coercer_, rewriter_));

@@ -4,6 +4,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/limits.h"
+#include "base/sqlstate.h"
 #include "dialect/resolve/coercer.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
@@ -77,16 +78,17 @@ void Coercer::type_literal(Expression& expression) {
     expression.type = {{kBytea}};
     return;
   }
-  const bool is_hexadecimal = token.text.find_first_of("xX") != std::string_view::npos;
-  std::string text(token.text.substr(is_hexadecimal ? 2 : 0));
+  std::string text(token.text);
   if (expression.range.begin != expression.token_index) text.insert(0, 1, '-');
-  int64_t integer = 0;
-  const char* const text_end = text.data() + text.size();
-  const auto [end, error] = std::from_chars(text.data(), text_end, integer, is_hexadecimal ? 16 : 10);
-  if (error == std::errc() && end == text_end)
+  if (text.find_first_of("_xXoObB") != std::string::npos) {
+    const std::optional<std::string> digits = convert_to_decimal_digits(text);
+    if (!digits)
+      cursor_.throw_error(expression.token_index, sqlstate::kSyntaxError,
+                          "trailing junk after numeric literal");
+    rewriter_.replace_range(expression.range, text = *digits);
+  }
+  if (int64_t integer = 0; parse_number(text, integer))
     return keep_literal(integer, get_literal_type(integer, cursor_.get_type_names()));
-  if (is_hexadecimal)
-    cursor_.throw_unsupported(expression.token_index, "a hexadecimal literal beyond bigint");
   keep_literal(std::move(text), {kText});
   fold_constant(expression, {kNumeric}, CastContext::kExplicit);
 }

@@ -66,6 +66,10 @@ void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Sco
                                                                 quote_for_message(table.name)));
     }
   }
+  const auto last_write = std::ranges::find_if(
+      tables.rbegin(), tables.rend(), [](const CommonTable& table) { return table.write != nullptr; });
+  for (size_t index = 0; std::cmp_less(index, tables.rend() - last_write); ++index)
+    resolve_common_step(tables, index, scope);
   for (const CommonTable& table : tables) {
     CommonTableState& state = scope.common_tables.at(to_lower(table.name));
     if (!state.columns) resolve_common_table(state, scope);
@@ -73,6 +77,8 @@ void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Sco
 }
 
 void Resolver::resolve_common_table(CommonTableState& state, const Scope& scope) {
+  if (state.definition->write != nullptr)
+    cursor_.throw_unsupported(state.definition->name_index, "a reference to a write of WITH before its end");
   state.is_resolving = true;
   const CallCounts earlier_counts = call_counts_;
   state.expansion = expansion_.measure_definition([&] {
@@ -103,6 +109,9 @@ std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference&
         table.name_range.begin, sqlstate::kInvalidRecursion,
         fmt::format("recursive reference to query {} must follow a UNION", quote_for_message(table.name)));
   }
+  if (state.columns->empty())
+    cursor_.throw_unsupported(table.name_range.begin,
+                              "a reference to a write of WITH that has no RETURNING clause");
   if (!state.sql_name.empty()) rewriter_.replace_range(table.name_range, quote_identifier(state.sql_name));
   expansion_.add_copy(state.expansion);
   if (state.has_effect && !state.definition->query->has_at_most_one_row) ++call_counts_.effect_table_count;

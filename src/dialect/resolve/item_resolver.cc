@@ -55,15 +55,19 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
   // SQLite's * would include its columns.
   const bool has_lowered_source = std::ranges::any_of(
       scope.sources, [](const Source& source) { return source.name.starts_with(kSetAliasPrefix); });
-  for (const Source& source : scope.sources) {
+  // table.* may name a table of an enclosing query, whose columns SQLite finds only one by one.
+  const Scope* owner = &scope;
+  while (item.name && find_by_name(owner->sources, *item.name) == nullptr && owner->parent != nullptr)
+    owner = owner->parent;
+  for (const Source& source : owner->sources) {
     if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
     const bool may_be_displaced =
-        has_lowered_source || (qualifies_all_names() && outputs.size() != first_index);
+        has_lowered_source || owner != &scope || (qualifies_all_names() && outputs.size() != first_index);
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
       expansion_.add_star_column(source.name.size() + column.name.size());
       Expression& reference = make_placeholder({}, source.format_reference(column));
-      refer_to_column(reference, {&scope, &source, &column});
+      refer_to_column(reference, {owner, &source, &column});
       outputs.push_back({column.name, &reference, &item, column.expansion,
                          !column.substitute.empty() || !source.sql_name.empty() || may_be_displaced});
     }

@@ -74,7 +74,7 @@ std::vector<Expression*> Resolver::resolve_fields(Expression& operand, const Sco
     resolve_expression(operand, scope);
     return {&operand};
   }
-  resolve_expressions(inner.operands, scope);
+  resolve_row_fields(inner.operands, scope);
   return get_pointers(inner.operands);
 }
 

@@ -2,6 +2,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
@@ -192,9 +194,22 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
       cursor_.throw_error(index, sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
   }
 
+  if (const std::vector<uint32_t>& indexes = scope.progress.set_call_token_indexes; !indexes.empty()) {
+    const auto contains_call = [&](const Expression* key) {
+      return key->range.begin <= indexes.front() && indexes.front() < key->range.end;
+    };
+    const bool follows_grouping = (!keys.empty() || block.having || scope.progress.aggregate_count != 0 ||
+                                   !block.grouping_sets.empty()) &&
+                                  std::ranges::none_of(keys, contains_call);
+    if (!follows_grouping) lower_set_returning_items(block, cursor_);
+    // The lowering of one grouping set moves the grouping into a subquery.
+    if (block.grouping_sets.empty())
+      std::ranges::copy(std::views::iota(size_t{0}, keys.size()),
+                        std::back_inserter(block.grouping_sets.emplace_back()));
+  }
   if (!block.grouping_sets.empty() && !block.items.empty()) {
     // Each set reads the tables again.
-    if (call_counts_.volatile_count != outer_volatile_count)
+    if (call_counts_.volatile_count != outer_volatile_count && block.grouping_sets.size() > 1)
       cursor_.throw_unsupported(block.range.begin, "a volatile function in a query with grouping sets",
                                 "Call it in a WITH query.");
     lower_grouping_sets(scope, keys, query.blocks.size() == 1, cursor_);

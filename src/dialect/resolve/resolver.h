@@ -24,6 +24,7 @@ struct ResolverContext {
   std::vector<ParameterAssignment> parameter_assignments;
   // See Translation.
   std::vector<Type> argument_types;
+  std::vector<Translation> steps;
   std::string table_definition;
   bool has_outdated_insert = false;
   bool has_index_predicate = false;
@@ -137,8 +138,13 @@ class Resolver {
 
   // composite_resolver.cc
   void resolve_array_value(Expression& array, const Scope& scope);
+  void resolve_row_fields(std::span<Expression> fields, const Scope& scope);
   void resolve_record_value(Expression& row, const Scope& scope);
   bool resolve_whole_row(Expression& reference, std::string_view table_name, const Scope& scope);
+
+  // common_write_resolver.cc
+  // Makes a step of the common table at `index` of `tables`, which a write precedes, follows or defines.
+  void resolve_common_step(std::span<CommonTable> tables, size_t index, const Scope& scope);
 
   // function_table_resolver.cc
   ResolvedColumns resolve_function_table(TableReference& table, const Scope& scope);

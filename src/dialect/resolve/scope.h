@@ -95,7 +95,8 @@ struct BlockProgress {
   size_t aggregate_count = 0;
   std::vector<uint32_t> aggregate_token_indexes;
   size_t window_call_count = 0;
-  std::vector<ColumnUse> grouped_uses;  // In the clauses that are evaluated after grouping.
+  std::vector<uint32_t> set_call_token_indexes;  // Of set-returning calls outside FROM.
+  std::vector<ColumnUse> grouped_uses;           // In the clauses that are evaluated after grouping.
   bool has_eager_effect = false;  // In a FROM item of several rows, or in an aggregate: before LIMIT applies.
   absl::flat_hash_set<size_t> volatile_aggregate_identities;
 

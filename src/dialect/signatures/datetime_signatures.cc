@@ -55,6 +55,10 @@ std::vector<Signature> list_datetime_signatures() {
       // With a qualifier and a precision.
       {"?interval", {kText, kText, kInt4}, kInterval, "quorate_interval_restrict({0}, {1}, {2}, 1)"},
       {"?interval", {kInterval, kText, kInt4}, kInterval, "quorate_interval_restrict({0}, {1}, {2}, 0)"},
+      {"isfinite", {kDate}, kBoolean, kPrefixedName},
+      {"isfinite", {kTimestamp}, kBoolean, kPrefixedName},
+      {"isfinite", {kTimestampTz}, kBoolean, kPrefixedName},
+      {"isfinite", {kInterval}, kBoolean, kPrefixedName},
       {"justify_hours", {kInterval}, kInterval, "quorate_justify_hours"},
       {"justify_days", {kInterval}, kInterval, "quorate_justify_days"},
       {"justify_interval", {kInterval}, kInterval, "quorate_justify_interval"},
@@ -130,7 +134,7 @@ std::vector<Signature> list_datetime_signatures() {
       {"current_time", {}, kUntyped, "substr(quorate_local_cast(now(), 1184, 25, -1, -1), 12)"},
       {"date", {kDate}, kDate},
       {"date", {kTimestamp}, kDate},
-      {"date", {kTimestampTz}, kDate, "", 0, "quorate_local_cast({0}, 1184, 1082, -1, -1)"},
+      {"date", {kTimestampTz}, kDate, "quorate_local_cast({0}, 1184, 1082, -1, -1)"},
       {"date", {kText}, kDate, "quorate_cast({0}, 25, 1082, -1, -1)"},
 
       {"current_time", {}, kText, "time(now())", kSqlite},

@@ -19,6 +19,7 @@ std::vector<Signature> list_general_signatures() {
       {"randomblob", {kInt8}, kBytea, "", kSqlite},
       {"changes last_insert_rowid", {}, kInt4, "", kSqlite},
       {"gen_random_uuid", {}, kUuid},
+      {"pg_input_is_valid", {kText, kText}, kBoolean, kPrefixedName},
 
       {"current_user session_user", {}, kText, "current_user()"},
       {"current_schema", {}, kText, "('public')"},

@@ -37,6 +37,7 @@ std::vector<Signature> list_json_signatures() {
       {"jsonb_extract_path_text", {kJsonb, kText}, kText, kPrefixedName, kVariadic},
       {"?subscript", {kJsonb, kText}, kJsonb, "quorate_jsonb_extract_path"},
       {"?subscript", {kJsonb, kInt4}, kJsonb, "quorate_jsonb_extract_path"},
+      {"?assign", {kJsonb, kText, kJsonb}, kJsonb, "quorate_jsonb_assign"},
       {"json_typeof", {kJson}, kText, "quorate_json_typeof"},
       {"jsonb_typeof", {kJsonb}, kText, "quorate_json_typeof"},
       {"@> jsonb_contains", {kJsonb, kJsonb}, kBoolean, "quorate_jsonb_contains"},
@@ -81,6 +82,8 @@ std::vector<Signature> list_json_signatures() {
       make_set("jsonb_each", kJsonb, {{"key", kText}, {"value", kJsonb}}),
       make_set("json_each_text", kJson, {{"key", kText}, {"value", kText}}),
       make_set("jsonb_each_text", kJsonb, {{"key", kText}, {"value", kText}}),
+      {"?objects", {kJson, kBoolean}, kJson, "json_objects", kReturnsRows},
+      {"?objects", {kJsonb, kBoolean}, kJsonb, "json_objects", kReturnsRows},
       make_set("json_object_keys", kJson, {}),
       make_set("jsonb_object_keys", kJsonb, {}),
 

@@ -262,6 +262,8 @@ void Parser::parse_name(Expression& expression) {
     rewriter_.erase_range(cursor_.get_range_from(begin));
   }
   if (!is_at_name()) cursor_.throw_syntax_error();
+  if (!cursor_.peek_token(1).is_any({",", ")", "."}) && cursor_.get_token(begin - 1).is_any({"(", ","}))
+    refuse_keywords({"VARIADIC"});
   const Token& name = cursor_.read_token();
   while (cursor_.accept_token(".") && !cursor_.accept_token("*")) cursor_.read_name();
   expression.token_index = cursor_.get_index() - 1;
@@ -288,10 +290,10 @@ void Parser::parse_call(Expression& expression) {
     rewriter_.replace_token(index + 1, ",");
   }
   expression.is_distinct = !cursor_.accept_token("ALL") && cursor_.accept_token("DISTINCT");
-  refuse_keywords({"VARIADIC"});
+
   if (!(name.is_any({"count", R"("count")"}) && cursor_.accept_token("*")) && !cursor_.peek_token().is(")"))
     parse_expressions(expression.operands);
-  if (cursor_.peek_token().is("=>"))
+  if (cursor_.peek_token().is_any({"=>", ":="}))
     cursor_.throw_unsupported(cursor_.get_index(), fmt::format("a named argument of {}", name.text));
   if (!expression.operands.empty() && cursor_.accept_sequence({"ORDER", "BY"}))
     expression.ordering_terms = parse_ordering();

@@ -141,6 +141,10 @@ void Parser::parse_function_table(TableReference& table) {
   table.name = to_lower(unquote_token(cursor_.get_token(first.token_index)));
   table.has_ordinality = cursor_.accept_sequence({"WITH", "ORDINALITY"});
   table.name_range = cursor_.get_range_from(begin);
+  if (table.calls.size() == 1 && first.operands.size() == 1 && !table.has_ordinality &&
+      Token{.text = table.name}.is_any(
+          {"json_to_record", "jsonb_to_record", "json_to_recordset", "jsonb_to_recordset"}))
+    return parse_record_definition(table);
   if (table.name != "unnest" || table.calls.size() > 1 || first.operands.size() < 2) return;
   std::vector<std::string_view> arrays;
   arrays.reserve(first.operands.size());

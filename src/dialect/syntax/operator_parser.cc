@@ -36,7 +36,7 @@ void mark_ambiguous_operands(Expression& parent, const TokenCursor& cursor) {
 Parser::Precedence Parser::get_precedence() const {
   const Token& token = cursor_.peek_token();
   if (token.kind == TokenKind::kOperator) {
-    if (token.is_any({",", ")", "(", "]", ";", ".", ":", "=>"})) return kNone;
+    if (token.is_any({",", ")", "(", "]", ";", ".", ":", "=>", ":="})) return kNone;
     if (token.is_any({"=", "==", "<>", "!=", "<", "<=", ">", ">="})) return kComparison;
     if (token.is_any({"+", "-"})) return kAdditive;
     if (token.is_any({"*", "/", "%"})) return kMultiplicative;

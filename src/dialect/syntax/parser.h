@@ -117,6 +117,7 @@ class Parser {
   std::string parse_substring_arguments(std::string_view function);
   std::string parse_interval_arguments();
   void parse_ordered_set(Expression& call);
+  void parse_record_definition(const TableReference& table);
 
   // grouping_parser.cc
   void parse_grouping(QueryBlock& block);

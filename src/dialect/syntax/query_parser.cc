@@ -120,7 +120,18 @@ std::vector<CommonTable> Parser::parse_common_tables() {
     cursor_.expect_token("AS");
     cursor_.accept_token("NOT");
     cursor_.accept_token("MATERIALIZED");
-    table.query = parse_subquery();
+    const uint32_t body_index = cursor_.get_index() + 1;
+    if (cursor_.peek_token(1).is_any({"INSERT", "UPDATE", "DELETE"})) {
+      if (nesting_ != 0 || !cursor_.get_token(0).is("WITH"))
+        cursor_.throw_unsupported(body_index, "a write in a WITH clause that does not begin its statement");
+      const NestingGuard guard(*this);
+      cursor_.expect_token("(");
+      table.write = std::make_unique<Write>(parse_write());
+      cursor_.expect_token(")");
+    } else {
+      table.query = parse_subquery();
+    }
+    table.body_range = {body_index, cursor_.get_index() - 1};
     refuse_keywords({"SEARCH"});
     refuse_keywords({"CYCLE"});
     tables.push_back(std::move(table));

@@ -31,6 +31,9 @@ class Rewriter {
 
   // The current translation of `range`, without the wraps of wider ranges.
   std::string render_range(TokenRange range);
+  // Call it before an edit refers to a parameter after the statement's own.
+  void number_all_parameters() { has_copied_parameter_ = true; }
+
   // Sets `text` and `source_map`. Call it once.
   void render_text(Translation& translation);
 

@@ -4,6 +4,7 @@
 #include "base/sqlstate.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 
@@ -144,7 +145,7 @@ bool Parser::parse_keyword_arguments(Expression& call) {
     has_keyword = depth == 1 &&
                   (name.is("POSITION") ? token.is("IN")
                    : name.is("make_interval")
-                       ? token.is("=>")
+                       ? token.is_any({"=>", ":="})
                        : token.is_any({"FROM", "FOR", "SIMILAR", "PLACING", "BOTH", "LEADING", "TRAILING"}) &&
                              !cursor_.get_token(cursor_.get_index() + distance - 1).is("DISTINCT"));
   }
@@ -200,7 +201,7 @@ std::string Parser::parse_interval_arguments() {
   size_t next_index = 0;
   do {
     size_t index = next_index++;
-    if (cursor_.peek_token(1).is("=>")) {
+    if (cursor_.peek_token(1).is_any({"=>", ":="})) {
       index = std::ranges::find(kNames, cursor_.read_folded_name()) - kNames.begin();
       cursor_.read_token();
       next_index = kNames.size();
@@ -213,6 +214,44 @@ std::string Parser::parse_interval_arguments() {
   } while (cursor_.accept_token(","));
   std::ranges::replace(arguments, "", "0");
   return fmt::format("make_interval({})", fmt::join(arguments, ", "));
+}
+
+// Starts after a call of json_to_record or one of its relatives in FROM, which becomes a subquery that
+// converts each member of the list of columns.
+void Parser::parse_record_definition(const TableReference& table) {
+  const std::string_view json_type = split_once(table.name, '_').first;
+  cursor_.accept_token("AS");
+  const std::string alias = cursor_.peek_token().is("(") ? table.name : cursor_.read_name();
+  std::vector<std::string> items;
+  cursor_.expect_token("(");
+  do {
+    const std::string name = cursor_.read_folded_name();
+    const uint32_t type_index = cursor_.get_index();
+    const DeclaredType type = cursor_.read_type();
+    const Type element_type = get_element_type(type.type);
+    // A cast would cut a text that does not fit.
+    if (is_text_type(element_type != Type::kUnknown ? element_type : type.type) && type.length >= 0)
+      cursor_.throw_unsupported(type_index, fmt::format("a length in a column of {}", table.name),
+                                "Use text.");
+    const std::string member = fmt::format("quorate_object -> {}", quote_literal(name));
+    std::string value = fmt::format("quorate_object ->> {}", quote_literal(name));
+    if (is_json_type(type.type)) {
+      value = fmt::format("CASE WHEN {} IS NOT NULL THEN {} END", value, member);
+    } else if (element_type != Type::kUnknown) {
+      value = fmt::format("CASE WHEN {} IS NOT NULL THEN ARRAY(SELECT * FROM {}_array_elements{}({})) END",
+                          value, json_type, is_json_type(element_type) ? "" : "_text", member);
+    }
+    items.push_back(fmt::format("CAST({} AS {}) AS {}", value,
+                                cursor_.get_text(cursor_.get_range_from(type_index)),
+                                quote_identifier(name)));
+  } while (cursor_.accept_token(","));
+  cursor_.expect_token(")");
+  const std::string source = fmt::format(R"("?objects"(CAST({} AS {}), {}))",
+                                         cursor_.get_text(table.calls.front().operands.front().range),
+                                         json_type, table.name.ends_with("set"));
+  add_lowering(table.name_range.begin - (table.is_lateral ? 1 : 0),
+               fmt::format("LATERAL (SELECT {} FROM {} AS quorate_object) AS {}", fmt::join(items, ", "),
+                           source, quote_identifier(alias)));
 }
 
 // Starts after WITHIN GROUP. The sorted value becomes the first argument of an ordinary ordered aggregate.

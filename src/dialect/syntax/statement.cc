@@ -151,8 +151,10 @@ void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
   }
 }
 
-void skip_with_clause(TokenCursor& cursor) {
-  if (!cursor.accept_token("WITH")) return;
+// Returns whether the clause has a write.
+bool skip_with_clause(TokenCursor& cursor) {
+  if (!cursor.accept_token("WITH")) return false;
+  bool has_write = false;
   cursor.accept_token("RECURSIVE");
   do {
     cursor.read_name();
@@ -160,11 +162,12 @@ void skip_with_clause(TokenCursor& cursor) {
     cursor.expect_token("AS");
     cursor.accept_token("NOT");
     cursor.accept_token("MATERIALIZED");
-    if (cursor.peek_token(1).is_any({"INSERT", "UPDATE", "DELETE"})) {
-      cursor.throw_unsupported(cursor.get_index() + 1, "a data-modifying statement inside WITH");
-    }
+    has_write |= cursor.peek_token(1).is_any({"INSERT", "UPDATE", "DELETE"});
     cursor.skip_parentheses();
+    if (cursor.peek_token().is_any({"SEARCH", "CYCLE"}))
+      cursor.throw_unsupported(cursor.get_index(), "SEARCH or CYCLE in a WITH clause");
   } while (cursor.accept_token(","));
+  return has_write;
 }
 
 bool classify_explain(TokenCursor& cursor, ParsedStatement& statement) {
@@ -217,10 +220,11 @@ bool accepts_options(StatementKind kind) {
 }  // namespace
 
 bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
-  skip_with_clause(cursor);
+  const bool has_common_write = skip_with_clause(cursor);
   const Token& first = cursor.peek_token();
   if (first.is_any({"SELECT", "VALUES", "TABLE", "("})) {
-    statement.kind = calls_writing_function(cursor) ? StatementKind::kWrite : StatementKind::kRead;
+    statement.kind =
+        has_common_write || calls_writing_function(cursor) ? StatementKind::kWrite : StatementKind::kRead;
     statement.verb = "SELECT";
   } else if (first.is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "TRUNCATE"})) {
     statement.kind = StatementKind::kWrite;

@@ -16,6 +16,7 @@ struct OrderingTerm;
 struct Query;
 struct Signature;
 struct Window;
+struct Write;
 
 enum class ExpressionKind : uint8_t {
   kLiteral,
@@ -176,6 +177,8 @@ struct CommonTable {
   bool is_recursive = false;  // Its WITH clause says RECURSIVE.
   std::vector<std::string> column_names;
   std::unique_ptr<Query> query;
+  std::unique_ptr<Write> write;  // Instead of `query`.
+  TokenRange body_range;         // Inside the parentheses.
 };
 
 struct Query {

@@ -58,7 +58,8 @@ void Tokenizer::skip_word() {
 }
 
 void Tokenizer::skip_digits() {
-  while (absl::ascii_isdigit(peek_character())) ++offset_;
+  while (absl::ascii_isdigit(peek_character()))
+    offset_ += peek_character(1) == '_' && absl::ascii_isdigit(peek_character(2)) ? 2 : 1;
 }
 
 void Tokenizer::skip_quoted(char closing_quote, bool has_escapes) {
@@ -123,9 +124,11 @@ bool Tokenizer::is_at_array_bracket() const {
 }
 
 TokenKind Tokenizer::scan_number() {
-  if (equals_ignoring_case(text_.substr(offset_, 2), "0x") && absl::ascii_isxdigit(peek_character(2))) {
+  const char prefix = peek_character() == '0' ? absl::ascii_tolower(peek_character(1)) : '\0';
+  if (contains_character("xob", prefix) &&
+      absl::ascii_isxdigit(peek_character(peek_character(2) == '_' ? 3 : 2))) {
     offset_ += 2;
-    while (absl::ascii_isxdigit(peek_character())) ++offset_;
+    while (absl::ascii_isxdigit(peek_character()) || peek_character() == '_') ++offset_;
   } else {
     skip_digits();
     if (peek_character() == '.') ++offset_;
@@ -165,9 +168,9 @@ TokenKind Tokenizer::scan_operator() {
     return TokenKind::kOperator;
   }
   for (const std::string_view symbol :
-       {"!~~*", "!~~", "~~*", "~~", "||/", "=>", "->>", "!~*", "#>>", "::", "||",
-        "->",   "<=",  ">=",  "<>", "!=",  "==", "<<",  ">>",  "!~",  "~*", "@>",
-        "<@",   "@@",  "@?",  "#>", "#-",  "?|", "?&",  "&&",  "^@",  "|/"}) {
+       {"!~~*", "!~~", "~~*", "~~", "||/", "=>", ":=", "->>", "!~*", "#>>", "::",
+        "||",   "->",  "<=",  ">=", "<>",  "!=", "==", "<<",  ">>",  "!~",  "~*",
+        "@>",   "<@",  "@@",  "@?", "#>",  "#-", "?|", "?&",  "&&",  "^@",  "|/"}) {
     if (text_.substr(offset_).starts_with(symbol)) {
       offset_ += symbol.size();
       return TokenKind::kOperator;

@@ -67,12 +67,13 @@ int64_t extract_date_field(int64_t local_us, TimeUnit unit) {
 }  // namespace
 
 int64_t add_interval(int64_t time_us, const Interval& interval, TimeZone zone) {
+  if (is_infinite_time(time_us)) return time_us;
   if (interval.month_count != 0)
     time_us = convert_to_utc(add_months(convert_to_local(time_us, zone), interval.month_count), zone);
   if (interval.day_count != 0)
     time_us = convert_to_utc(
         add_time_units(convert_to_local(time_us, zone), interval.day_count, kMicrosecondsPerDay), zone);
-  return add_time_units(time_us, interval.duration_us, 1);
+  return interval.duration_us == 0 ? time_us : add_time_units(time_us, interval.duration_us, 1);
 }
 
 Interval compute_age(int64_t time_us, int64_t origin_us, TimeZone zone) {
@@ -97,6 +98,7 @@ Interval compute_age(int64_t time_us, int64_t origin_us, TimeZone zone) {
 int64_t truncate_time(int64_t time_us, std::string_view unit_name, TimeZone zone) {
   const TimeUnit unit = get_time_unit(unit_name);
   if (unit > kMillennium) refuse_time_unit(unit_name, Type::kTimestamp);
+  if (is_infinite_time(time_us)) return time_us;
   const int64_t local_us = convert_to_local(time_us, zone);
   // A unit shorter than a day keeps the offset, which distinguishes the two instances of a repeated hour.
   if (unit < kDay)
@@ -111,6 +113,7 @@ int64_t truncate_time(int64_t time_us, std::string_view unit_name, TimeZone zone
 
 std::string extract_field(int64_t time_us, std::string_view field, Type type, TimeZone zone) {
   const TimeUnit unit = get_time_unit(field);
+  require_finite_time(time_us);
   if (unit == kEpoch)
     return type == Type::kDate ? std::to_string(time_us / kMicrosecondsPerSecond) : format_scaled(time_us, 6);
   if ((unit <= kHour ? type == Type::kDate : type == Type::kTime) ||

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
@@ -52,6 +53,10 @@ Number read_number(Value& value, Type type) {
   const std::string& text = get_text(value, type);
   std::string_view digits = strip_whitespace(text);
   if (!digits.starts_with("+-")) consume_prefix(digits, "+");
+  std::optional<std::string> decimal_digits;
+  if (std::is_integral_v<Number> && digits.find_first_of("_xXoObB") != std::string_view::npos &&
+      (decimal_digits = convert_to_decimal_digits(digits)))
+    digits = *decimal_digits;
   Number number = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
   if (error == std::errc::invalid_argument || end != digits.end()) throw_invalid_input(text, type);
@@ -92,8 +97,10 @@ void convert_to_float(Value& value, Type type) {
 // Keeps the first byte. One that is not ASCII is written as an octal escape.
 void convert_to_single_char(Value& value) {
   std::string& text = get_text(value, Type::kSingleChar);
-  const bool is_escape = text.size() == 4 && text[0] == '\\' && (text[1] == '2' || text[1] == '3') &&
+  const bool is_escape = text.size() == 4 && text[0] == '\\' && text[1] <= '3' &&
                          text.find_first_not_of("01234567", 1) == std::string::npos;
+  if (size_t offset = 1; is_escape && text[1] < '2')
+    text = std::string(text == "\\000" ? 0 : 1, read_backslash_escape(text, offset));
   if (text.empty() || is_escape) return;
   text =
       absl::ascii_isascii(text[0]) ? text.substr(0, 1) : fmt::format("\\{:o}", static_cast<uint8_t>(text[0]));
@@ -376,6 +383,24 @@ void convert_input_value(Value& value, const DeclaredType& type) {
 void convert_parameter_value(Value& value, Type type) {
   if (type == Type::kNumeric) return convert_to_exact_numeric(value, 0);
   convert_input_value(value, {type});
+}
+
+std::optional<std::string> convert_to_decimal_digits(std::string_view text) {
+  static const RE2 kDecimal(R"((?:\d+(?:_\d+)*)?\.?(?:\d+(?:_\d+)*)?(?:[eE][-+]?\d+(?:_\d+)*)?)");
+  static const RE2 kPrefixed("0(?:[xX](?:_?[[:xdigit:]])+|[oO](?:_?[0-7])+|[bB](?:_?[01])+)");
+  const std::string sign = consume_prefix(text, "-") ? "-" : "";
+  std::string digits(text);
+  std::erase(digits, '_');
+  if (RE2::FullMatch(text, kDecimal)) return sign + digits;
+  if (!RE2::FullMatch(text, kPrefixed)) return std::nullopt;
+  const char prefix = absl::ascii_tolower(digits[1]);
+  Decimal number;
+  for (const char digit : to_lower(digits.substr(2)))
+    number = number * Decimal(prefix == 'x'   ? 16
+                              : prefix == 'o' ? 8
+                                              : 2) +
+             Decimal(digit <= '9' ? digit - '0' : digit - 'a' + 10);
+  return sign + number.format_text();
 }
 
 void convert_to_exact_numeric(Value& value, int32_t min_scale) {

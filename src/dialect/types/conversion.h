@@ -44,6 +44,10 @@ bool is_inexact_integer(double real);
 // one.
 void convert_parameter_value(Value& value, Type type);
 
+// Rewrites a number that may have underscores between its digits, or the prefix 0x, 0o or 0b. Returns nothing
+// if `text` is no such number.
+std::optional<std::string> convert_to_decimal_digits(std::string_view text);
+
 // Gives a number the exact form of a NUMERIC, with at least `min_scale` fractional digits.
 void convert_to_exact_numeric(Value& value, int32_t min_scale);
 

@@ -22,6 +22,12 @@ int64_t get_whole_seconds(int64_t time_us) {
   return (time_us - get_time_remainder(time_us, kMicrosecondsPerSecond)) / kMicrosecondsPerSecond;
 }
 
+// Converts the time `local_us`, which has the offset `offset_us`, to UTC.
+int64_t subtract_offset(int64_t local_us, int64_t offset_us) {
+  const bool passes_last_year = local_us < kEndTimeUs && offset_us < 0 && local_us - offset_us >= kEndTimeUs;
+  return passes_last_year ? local_us - offset_us : add_time_units(local_us, -offset_us, 1);
+}
+
 // Reads the stored forms and the common forms of ISO 8601 without allocating. Gives nothing for any other
 // text, be it valid or not.
 class IsoParser {
@@ -30,18 +36,21 @@ class IsoParser {
 
   std::optional<int64_t> parse_timestamp(Type type, TimeZone zone) {
     const int year = read_number("", 4, 9999);
-    const int month = read_number("-", 2, 12);
+    const int month = read_number("-", 2, 13);
     const int day = read_number("-", 2, 31);
     const int64_t time_of_day_us =
         consume_prefix(rest_, " ") || consume_prefix(rest_, "T") ? read_time_of_day() : 0;
     const std::optional<int64_t> offset_us = read_offset();
     const absl::CivilDay date(year, month, day);
+    if (is_valid_ && rest_.empty() && year == 9999 && month == 13 && day >= 1 && day <= 7 &&
+        type == Type::kTimestampTz && !offset_us && zone.is_utc())
+      return kEndTimeUs + (day - 1) * kMicrosecondsPerDay + time_of_day_us;
     if (!is_valid_ || !rest_.empty() || year == 0 || date.month() != month || date.day() != day)
       return std::nullopt;
     const int64_t date_us = get_time_us(date);
     if (type == Type::kDate) return date_us;
     if (type == Type::kTimestamp) return add_time_units(date_us, time_of_day_us, 1);
-    return offset_us ? add_time_units(date_us, time_of_day_us - *offset_us, 1)
+    return offset_us ? subtract_offset(date_us + time_of_day_us, *offset_us)
                      : convert_to_utc(date_us + time_of_day_us, zone);
   }
 
@@ -95,9 +104,19 @@ int64_t parse_datetime(std::string_view text, Type type, TimeZone zone) {
   return time_us ? *time_us : decode_datetime(text, type, zone);
 }
 
+int64_t require_finite_time(int64_t time_us) {
+  if (is_infinite_time(time_us))
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "this operation is not supported for an infinite date or timestamp");
+  return time_us;
+}
+
 std::string format_datetime(int64_t time_us, Type type) {
+  if (is_infinite_time(time_us)) return time_us < 0 ? "-infinity" : "infinity";
   const absl::CivilSecond time = get_civil_time(time_us);
-  std::string text = fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}"), time.year(), time.month(), time.day());
+  const bool is_past_last_year = time_us >= kEndTimeUs;
+  std::string text = fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}"), time.year() - (is_past_last_year ? 1 : 0),
+                                 time.month() + (is_past_last_year ? 12 : 0), time.day());
   if (type == Type::kDate) return text;
   fmt::format_to(std::back_inserter(text), FMT_COMPILE(" {:02}:{:02}:{:02}.{:06}"), time.hour(),
                  time.minute(), time.second(), get_time_remainder(time_us, kMicrosecondsPerSecond));
@@ -107,9 +126,11 @@ std::string format_datetime(int64_t time_us, Type type) {
 }
 
 std::string format_local_timestamp(int64_t time_us, TimeZone zone) {
+  if (is_infinite_time(time_us)) return format_timestamp(time_us);
   const int32_t offset_s = zone.get_offset_at_utc(get_whole_seconds(time_us));
   std::string text =
       format_timestamp(time_us + offset_s * kMicrosecondsPerSecond) + format_utc_offset(offset_s);
+  if (text.starts_with(kYear10000Prefix)) text.replace(0, kYear10000Prefix.size(), "10000-01");
   if (text.starts_with("0000")) text.append(" BC")[3] = '1';
   return text;
 }
@@ -131,6 +152,7 @@ std::string format_timestamp(int64_t unix_time_us) {
 }
 
 int64_t add_time_units(int64_t time_us, int64_t count, int64_t unit_us) {
+  if (is_infinite_time(time_us)) return time_us;
   int64_t result = 0;
   if (__builtin_mul_overflow(count, unit_us, &result) || __builtin_add_overflow(result, time_us, &result) ||
       result < kMinTimeUs || result >= kEndTimeUs) {
@@ -140,6 +162,7 @@ int64_t add_time_units(int64_t time_us, int64_t count, int64_t unit_us) {
 }
 
 int64_t round_time(int64_t time_us, int digit_count, int64_t origin_us) {
+  if (is_infinite_time(time_us)) return time_us;
   int64_t unit_us = 1;
   for (; digit_count < 6; ++digit_count) unit_us *= 10;
   const int64_t half_us = (time_us < origin_us ? -unit_us : unit_us) / 2;
@@ -147,22 +170,24 @@ int64_t round_time(int64_t time_us, int digit_count, int64_t origin_us) {
 }
 
 int64_t convert_to_local(int64_t time_us, TimeZone zone) {
+  if (is_infinite_time(time_us)) return time_us;
   return time_us + zone.get_offset_at_utc(get_whole_seconds(time_us)) * kMicrosecondsPerSecond;
 }
 
 int64_t convert_to_utc(int64_t local_us, TimeZone zone) {
-  return add_time_units(local_us, -zone.get_offset_at_local(get_whole_seconds(local_us)),
-                        kMicrosecondsPerSecond);
+  if (is_infinite_time(local_us)) return local_us;
+  return subtract_offset(local_us,
+                         zone.get_offset_at_local(get_whole_seconds(local_us)) * kMicrosecondsPerSecond);
 }
 
 std::string format_instant_key(int64_t local_us, TimeZone zone) {
-  std::string key = format_timestamp(local_us - zone.get_offset_at_local(get_whole_seconds(local_us)) *
-                                                    kMicrosecondsPerSecond);
-  return key.starts_with("10000-01") ? key.replace(0, 8, "9999-13") : key;
+  if (is_infinite_time(local_us)) return format_timestamp(local_us);
+  return format_timestamp(local_us -
+                          zone.get_offset_at_local(get_whole_seconds(local_us)) * kMicrosecondsPerSecond);
 }
 
 int64_t get_time_remainder(int64_t time_us, int64_t unit_us) {
-  const int64_t remainder = (time_us - kMinTimeUs) % unit_us;
+  const int64_t remainder = (require_finite_time(time_us) - kMinTimeUs) % unit_us;
   return remainder < 0 ? remainder + unit_us : remainder;  // A local time may precede the year 1.
 }
 

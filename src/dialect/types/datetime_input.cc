@@ -45,7 +45,13 @@ class DatetimeDecoder {
   int64_t decode_text() {
     const auto fields = split_datetime_fields(text_, is_keyword);
     if (!fields) throw_syntax_error();
-    if (fields->size() == 1 && fields->front().text == "epoch" && type_ != Type::kTime) return 0;
+    if (const std::string_view word =
+            fields->size() == 1 && type_ != Type::kTime ? std::string_view(fields->front().text) : "";
+        word == "epoch") {
+      return 0;
+    } else if (is_any_of(word, {"infinity", "+infinity", "-infinity"})) {
+      return word.starts_with('-') ? kInfinitePastUs : kInfiniteFutureUs;
+    }
     for (const DatetimeField& field : *fields) {
       const bool may_be_date =
           type_ != Type::kTime ||

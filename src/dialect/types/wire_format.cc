@@ -138,6 +138,24 @@ void append_numeric(std::string& output, std::string_view text) {
   }
 }
 
+// A date or a timestamp is a count of `unit_us` since PostgreSQL's epoch, whose extremes are the infinities.
+template <typename Integer>
+int64_t read_time(BinaryReader& reader, int64_t unit_us) {
+  const auto count = reader.read_integer<Integer>();
+  if (count == std::numeric_limits<Integer>::max()) return kInfiniteFutureUs;
+  return count == std::numeric_limits<Integer>::min() ? kInfinitePastUs
+                                                      : add_time_units(kPostgresEpochUs, count, unit_us);
+}
+
+template <typename Integer>
+void append_time(std::string& output, int64_t time_us, int64_t unit_us) {
+  using Limits = std::numeric_limits<Integer>;
+  append_integer<Integer>(output, !is_infinite_time(time_us)
+                                      ? static_cast<Integer>((time_us - kPostgresEpochUs) / unit_us)
+                                  : time_us < 0 ? Limits::min()
+                                                : Limits::max());
+}
+
 std::string read_interval(BinaryReader& reader) {
   const auto duration_us = reader.read_integer<int64_t>();
   const auto day_count = reader.read_integer<int32_t>();
@@ -249,11 +267,10 @@ Value read_value(BinaryReader& reader, Type type) {
     case Type::kUuid:
       return format_uuid(reader.read_bytes(16));
     case Type::kDate:
-      return format_datetime(
-          add_time_units(kPostgresEpochUs, reader.read_integer<int32_t>(), kMicrosecondsPerDay), type);
+      return format_datetime(read_time<int32_t>(reader, kMicrosecondsPerDay), type);
     case Type::kTimestamp:
     case Type::kTimestampTz:
-      return format_datetime(add_time_units(kPostgresEpochUs, reader.read_integer<int64_t>(), 1), type);
+      return format_datetime(read_time<int64_t>(reader, 1), type);
     case Type::kTime:
       return format_time_of_day(reader.read_integer<int64_t>());
     case Type::kInterval:
@@ -330,7 +347,11 @@ Value decode_binary_value(std::string_view bytes, Type type) {
 }
 
 Value decode_binary_parameter(std::string_view bytes, Type type) {
-  if (type == Type::kTimestampTz) return std::get<std::string>(decode_binary_value(bytes, type)) + "+00";
+  if (type == Type::kTimestampTz) {
+    std::string text;
+    append_text_value(text, decode_binary_value(bytes, type), type);
+    return text;
+  }
   const bool is_numeric_array = get_element_type(type) == Type::kNumeric;
   if (type != Type::kNumeric && !is_numeric_array) return decode_binary_value(bytes, type);
   BinaryReader reader(bytes, type);
@@ -356,7 +377,9 @@ void append_text_value(std::string& output, const Value& value, Type type, TimeZ
       append_storage_class(output += std::exchange(separator, " "), element);
   } else if (const Type element_type = get_element_type(type); element_type != Type::kUnknown) {
     append_text_array(output, parse_array(std::get<std::string>(value), element_type), element_type, zone);
-  } else if (type == Type::kTimestampTz && !zone.is_utc()) {
+  } else if (type == Type::kTimestampTz &&
+             (!zone.is_utc() || std::get<std::string>(value).ends_with("infinity") ||
+              std::get<std::string>(value).starts_with(kYear10000Prefix))) {
     output += format_local_timestamp(parse_datetime(std::get<std::string>(value), type), zone);
   } else {
     append_storage_class(output, value);
@@ -371,7 +394,7 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
   }
   const auto get_integer = [&] { return std::get<int64_t>(get_converted_value(value, type)); };
   const auto get_real = [&] { return std::get<double>(get_converted_value(value, type)); };
-  const auto get_time = [&] { return parse_datetime(std::get<std::string>(value), type) - kPostgresEpochUs; };
+  const auto get_time = [&] { return parse_datetime(std::get<std::string>(value), type); };
   switch (type) {
     case Type::kBoolean:
       return append_integer<uint8_t>(output, get_integer());
@@ -387,10 +410,10 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
     case Type::kFloat8:
       return append_integer<uint64_t>(output, std::bit_cast<uint64_t>(get_real()));
     case Type::kDate:
-      return append_integer<uint32_t>(output, get_time() / kMicrosecondsPerDay);
+      return append_time<int32_t>(output, get_time(), kMicrosecondsPerDay);
     case Type::kTimestamp:
     case Type::kTimestampTz:
-      return append_integer<int64_t>(output, get_time());
+      return append_time<int64_t>(output, get_time(), 1);
     case Type::kTime:
       return append_integer<int64_t>(output, parse_time_of_day(std::get<std::string>(value)));
     case Type::kSingleChar: {

@@ -33,3 +33,12 @@ SELECT * FROM generate_series(1, 2, 0);
 SELECT generate_series(1, 2), count(*) OVER () FROM t;
 SELECT generate_series(1, count(*)) FROM t;
 SELECT * FROM t RIGHT JOIN generate_series(1, id) g ON true;
+
+-- expect: answer
+SELECT user_id, unnest(array_agg(id ORDER BY id)), count(*) FROM expenses GROUP BY 1 HAVING count(*) > 1 ORDER BY 1, 2;
+SELECT generate_series(1, count(*)) FROM t;
+SELECT x.*, ROW(r.*, 1) FROM rates r, LATERAL (SELECT r.*) x ORDER BY 1;
+SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": "x", "c": {"k": 1}, "d": [1, null]}, {"a": "2", "c": null}]') AS r (a int, b text, c jsonb, d int[]);
+SELECT id, r.* FROM expenses, jsonb_to_record(details) r (project numeric(5, 1), billable boolean) WHERE details IS NOT NULL ORDER BY id;
+SELECT id, r.* FROM expenses, jsonb_to_record(details) r (project int) ORDER BY id;
+UPDATE expenses SET details['project'] = '1' WHERE id IN (1, 7); SELECT details FROM expenses ORDER BY id;
