@@ -14,9 +14,10 @@ from differential.values import FRAGMENTS, SORTABLE_TYPES
 
 _AGGREGATES = {
     "int": ["count(*)", "count({text})", "count(DISTINCT {int})", "count(DISTINCT {numeric})",
-            "count(DISTINCT {jsonb})", "sum({int})::bigint"],
+            "count(DISTINCT {jsonb})", "sum({int})::bigint", "bit_or({int})"],
+    "jsonb": ["jsonb_agg(DISTINCT {text})", "jsonb_agg(DISTINCT {date})"],
     "numeric": ["sum({numeric})", "sum({numeric})", "sum({int}::bigint)", "sum(DISTINCT {int}::bigint)",
-                "avg({int})", "avg({numeric})"],
+                "avg({int})", "avg({numeric})", "stddev({numeric})", "var_pop({int})"],
     "float": ["sum({float})", "avg({float})"],
     "bool": ["bool_and({bool})", "bool_or({bool})"],
 }
@@ -25,7 +26,7 @@ _TYPES_WITH_MIN = ("int", "numeric", "float", "text", "date", "time", "timestamp
 _AMBIGUOUS_DECLARATIONS = ("", "NUMERIC", "NUMERIC(22,6)", "CHAR(8)")
 _DIRECTIONS = ("", "", " ASC", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST")
 _JOINS = ("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN")
-_SET_OPERATORS = (" UNION ", " UNION ALL ", " INTERSECT ", " EXCEPT ")
+_SET_OPERATORS = (" UNION ", " UNION ALL ", " INTERSECT ", " EXCEPT ", " INTERSECT ALL ", " EXCEPT ALL ")
 _IMPLICITLY_CAST_TYPES = {"float": "int", "timestamp": "date", "timestamptz": "timestamp"}
 _FRAME_BOUNDS = ("UNBOUNDED PRECEDING", "2 PRECEDING", "1 PRECEDING", "CURRENT ROW", "1 FOLLOWING",
                  "UNBOUNDED FOLLOWING")
@@ -212,7 +213,8 @@ class QueryGenerator(ExpressionGenerator):
             query = self.make_select(types, scope)
             if self.draw(0.3):
                 return self.random.choice(("(EXISTS (", "(NOT EXISTS (")), query, "))"
-            operator = self.random.choice(("IN", "IN", "NOT IN", "NOT IN", "= ANY", "<> ALL"))
+            operator = self.random.choice(("IN", "IN", "NOT IN", "NOT IN", "= ANY", "<> ALL")
+                                          + (("> ALL", "<= ANY") if len(types) == 1 else ()))
             operands = join_parts(self.make_expression(name, scope, 0) for name in types)
             return "((", operands, f") {operator} (", query, "))"
         if type_name not in _TYPES_WITH_MIN or self.draw(0.5):

@@ -120,5 +120,7 @@ FRAGMENTS = {
     "path": _quote_all("{a};{c,0};{c,a};{};{1};{c,-1};{b,z};{1,a}"),
     "date_format": _quote_all(
         "YYYY-MM-DD;YYYY-MM;HH24:MI:SS;Mon DD, YYYY;IYYY-IW;FMMonth;Day;Q;HH12 AM;MS US"),
+    "number_format": _quote_all(
+        "999;FM999.99;9,999.00;000.0S;FM0.099;99.9PR;MI9999;S.99;9.9EEEE;999th;RN;FM90.;9V9"),
     "text_format": _quote_all("%s;%s-%s;%I;%L;%%%s;%2$s;%5s|;%-5s|;%s%s%s"),
 }
