@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "dialect/functions/functions.h"
+#include "dialect/functions/row_functions.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/literal_template.h"
 #include "dialect/types/wire_format.h"
@@ -79,8 +80,8 @@ inline void fuzz_value(std::string_view input, Type type) {
     QUORATE_CHECK(converted == value);
     std::string text;
     append_text_value(text, value, type);
+    if (type == Type::kRecord || type == Type::kRecordArray) continue;  // It has no input.
     QUORATE_CHECK(decode_text_value(text, type) == value);
-    if (type == Type::kInterval) continue;  // It is never a result.
     std::string bytes;
     append_binary_value(bytes, value, type);
     QUORATE_CHECK(decode_binary_value(bytes, type) == value);
@@ -89,7 +90,8 @@ inline void fuzz_value(std::string_view input, Type type) {
 
 inline void fuzz_functions(std::string_view input) {
   for (const ScalarFunction& function : get_scalar_functions()) {
-    std::vector<Value> arguments(function.argument_count < 0 ? 2 : function.argument_count);
+    std::vector<Value> arguments(function.argument_count < 0 ? std::ranges::count(input, '|') % 9 + 1
+                                                             : function.argument_count);
     std::string_view rest = input;
     for (Value& argument : arguments) {
       const auto [field, tail] = split_once(rest, '|');
@@ -98,6 +100,7 @@ inline void fuzz_functions(std::string_view input) {
     }
     catch_error([&] { function.call(arguments); });
   }
+  catch_error([&] { FunctionScan(input).advance_row(); });
 }
 
 // Feeds `input` to every parser. Only SqlException may result, and it is caught.

@@ -23,11 +23,12 @@ int64_t get_time_of_day_argument(Value& argument) {
   return parse_time_of_day(get_text_argument(argument));
 }
 
-// `time_us` is about the time to which the zone applies.
-TimeZone get_zone_argument(Value& argument, int64_t time_us) {
+// `time_us` is the time to which the zone applies.
+TimeZone get_zone_argument(Value& argument, int64_t time_us, bool is_local_time = false) {
   const std::string& name = get_text_argument(argument);
   const auto parse_name = [&](TimeZone session_zone) {
-    return TimeZone::parse_specification(name, session_zone, time_us / kMicrosecondsPerSecond);
+    return TimeZone::parse_specification(
+        name, session_zone, is_infinite_time(time_us) ? 0 : time_us / kMicrosecondsPerSecond, is_local_time);
   };
   // An index may call these functions, so their results must not depend on the session.
   const std::optional<TimeZone> zone = parse_name({});
@@ -156,7 +157,8 @@ Value make_zoned_timestamp(Arguments arguments) {
   if (!zone.empty() && absl::ascii_isdigit(zone.front()))
     throw_invalid_argument("a numeric time zone must begin with a sign");
   const int64_t local_us = parse_datetime(local_text, Type::kTimestamp);
-  return format_timestamp(convert_to_utc(local_us, get_zone_argument(arguments[6], local_us)));
+  return format_timestamp(
+      convert_to_utc(local_us, get_zone_argument(arguments[6], local_us, /*is_local_time=*/true)));
 }
 
 Value convert_unix_time(Arguments arguments) {
@@ -177,7 +179,7 @@ Value convert_time_zone(Arguments arguments) {
       throw_invalid_argument("an interval time zone must not include months or days");
     offset_us = offset.duration_us - offset.duration_us % kMicrosecondsPerSecond;
   } else {
-    zone = get_zone_argument(arguments[0], time_us);
+    zone = get_zone_argument(arguments[0], time_us, !is_to_local);
   }
   return format_timestamp(
       add_time_units(is_to_local ? convert_to_local(time_us, zone) : convert_to_utc(time_us, zone), offset_us,

@@ -132,8 +132,9 @@ std::unique_ptr<RowSource> open_parts(Arguments arguments) {
 
 // The input of json_to_record, or if the second argument is true, of json_to_recordset.
 std::unique_ptr<RowSource> open_objects(Arguments arguments) {
+  const bool is_set = arguments[1] == Value(int64_t{1});
+  if (is_null(arguments[0])) return make_list_source(std::vector<Value>(is_set ? 0 : 1));
   const std::string& json = get_text_argument(arguments[0]);
-  const bool is_set = get_boolean_argument(arguments[1]);
   if (is_set && get_json_kind(json) != JsonKind::kArray)
     throw_invalid_argument("a set of records must be a JSON array");
   std::vector<Value> objects;
@@ -146,7 +147,7 @@ std::unique_ptr<RowSource> open_objects(Arguments arguments) {
 }
 
 constexpr auto kRowFunctions = std::to_array<RowFunction>({
-    {"json_objects", 2, open_objects},
+    {"json_objects", 2, open_objects, false},
     {"json_array_elements", 1, open_parts<false, JsonKind::kArray, false, true>},
     {"jsonb_array_elements", 1, open_parts<true, JsonKind::kArray, false, true>},
     {"json_array_elements_text", 1, open_parts<false, JsonKind::kArray, false, true, true>},

@@ -265,6 +265,9 @@ class NumberParser {
     }
     const std::optional<Decimal> number = Decimal::parse_text(digits_);
     if (!number) throw_invalid_input(digits_, Type::kNumeric);
+    if (!number->is_zero() && number->count_integer_digits() > pattern_.integer_digit_count)
+      throw SqlException(sqlstate::kNumericValueOutOfRange,
+                         "numeric field overflow: the number has more digits than its pattern");
     return (sign_ == '-' || sign_ == '<' ? -*number : *number).format_text();
   }
 

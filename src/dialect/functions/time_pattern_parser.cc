@@ -81,7 +81,7 @@ class TimePatternParser {
                          "time zone displacement out of range: " + quote_for_message(text_));
     TimeZone zone = get_session_time_zone();
     if (!zone_name_.empty())
-      zone = *TimeZone::parse_specification(zone_name_, zone, date_us / kMicrosecondsPerSecond);
+      zone = *TimeZone::parse_specification(zone_name_, zone, local_us / kMicrosecondsPerSecond);
     if (zone_sign_ != 0)
       zone = TimeZone::make_fixed(
           static_cast<int32_t>(zone_sign_ * (get_field("TZH") * 3600 + get_field("TZM") * 60)));

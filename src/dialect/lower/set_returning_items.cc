@@ -22,11 +22,9 @@ class SetReturningCalls {
         is_function ? to_lower(unquote_token(cursor_.get_token(expression.token_index))) : "";
     const bool is_conditional = expression.kind == ExpressionKind::kSearchedCase ||
                                 expression.kind == ExpressionKind::kSimpleCase || name == "coalesce";
-    if (has_call && (is_conditional || has_signature_trait(name, kAggregate) || expression.window != nullptr))
-      cursor_.throw_unsupported(
-          expression.token_index,
-          "a set-returning function in CASE, COALESCE, an aggregate or a window function",
-          "Move it into the FROM clause.");
+    if (has_call && is_conditional)
+      cursor_.throw_unsupported(expression.token_index, "a set-returning function in CASE or COALESCE",
+                                "Move it into the FROM clause.");
     if (has_call || !has_signature_trait(name, kReturnsRows)) return has_call;
     if (find_signatures(name).front()->columns.size() > 1 ||
         (name == "unnest" && expression.operands.size() > 1))

@@ -135,6 +135,7 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   const std::optional<ProgressSnapshot> snapshot =
       may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
   const CallCounts earlier_counts = call_counts_;
+  const size_t earlier_set_call_count = scope.progress.set_call_token_indexes.size();
   for (Expression& argument : call.operands) resolve_expression(argument, scope);
   resolve_aggregate_ordering(call, scope);
   if (name == "grouping" &&
@@ -164,6 +165,13 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   const Signature* signature = type_special_call(call, name) ? nullptr : &choose_signature(call, name);
   const bool is_aggregate = signature != nullptr && signature->has_trait(kAggregate);
   const bool needs_window = signature != nullptr && signature->has_trait(kNeedsWindow);
+  if ((is_aggregate || needs_window) &&
+      scope.progress.set_call_token_indexes.size() != earlier_set_call_count)
+    cursor_.throw_unsupported(call.token_index,
+                              "a set-returning function in an aggregate or a window function",
+                              "Move it into the FROM clause.");
+  if (name == "?subscript" && call.operands.front().is_flexible)
+    refuse_unknown_polymorphic_type(call, cursor_);
   if (needs_window && call.window == nullptr) {
     cursor_.throw_error(call.token_index, sqlstate::kWrongObjectType,
                         fmt::format("window function {} requires an OVER clause", name));

@@ -148,6 +148,10 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
       is_text_type(target.type)) {
     cast_to(expression, {kText});
   }
+  // PostgreSQL would fix the time of a definition for ever.
+  if (expression.is_flexible && expression.constant && !is_definition() &&
+      convert_relative_time(expression, target))
+    return;
   if (defers_local_literals_ && expression.is_flexible && expression.constant &&
       is_zone_dependent(kText, target.type))
     return convert_local_literal(expression, target, context);

@@ -92,6 +92,8 @@ class Coercer {
   void fold_constant(Expression& expression, const DeclaredType& target, CastContext context);
   // Like fold_constant, but converts at run time if the result depends on the session's zone.
   void convert_local_literal(Expression& literal, const DeclaredType& target, CastContext context);
+  // Converts 'now', 'today', 'tomorrow' and 'yesterday'. Returns false for any other literal.
+  bool convert_relative_time(Expression& literal, const DeclaredType& target);
   void set_constant(Expression& expression, Value value, const DeclaredType& type);
 
   // coercer.cc

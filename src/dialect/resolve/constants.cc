@@ -125,6 +125,26 @@ void Coercer::convert_local_literal(Expression& literal, const DeclaredType& tar
   literal.type.typing = typing;
 }
 
+bool Coercer::convert_relative_time(Expression& literal, const DeclaredType& target) {
+  const auto* text = std::get_if<std::string>(&*literal.constant);
+  if (text == nullptr || (!is_datetime_type(target.type) && target.type != kTime)) return false;
+  const Token word{.text = strip_whitespace(*text)};
+  const bool is_now = word.is("now");
+  if (!is_now && (target.type == kTime || !word.is_any({"today", "tomorrow", "yesterday"}))) return false;
+  rewriter_.replace_range(
+      literal.range, is_now
+                         ? "now()"
+                         : fmt::format("quorate_add_days(quorate_local_cast(now(), 1184, 1082, -1, -1), {})",
+                                       word.is("today")      ? 0
+                                       : word.is("tomorrow") ? 1
+                                                             : -1));
+  literal.type = {.declared = {is_now ? kTimestampTz : kDate}, .is_not_null = true};
+  literal.is_flexible = false;
+  literal.constant.reset();
+  cast_to(literal, target);
+  return true;
+}
+
 // The `value` of a NUMERIC is its exact form. Its translation is the stored form, if it has one.
 void Coercer::set_constant(Expression& expression, Value value, const DeclaredType& type) {
   expression.type = {.declared = type, .typing = expression.type.typing};

@@ -153,7 +153,10 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
 
 std::string Resolver::get_column_name(const Expression& expression, const Scope& scope) const {
   if (std::string name = find_own_name(expression, scope); !name.empty()) return name;
-  const ExpressionKind kind = skip_parentheses(expression).kind;
+  const Expression& inner = skip_parentheses(expression);
+  const ExpressionKind kind = inner.kind;
+  if (kind == ExpressionKind::kFunction && Token{.text = get_name(inner)}.is_any({"?subscript", "?slice"}))
+    return get_column_name(inner.operands.front(), scope);
   if (kind == ExpressionKind::kCast) return get_internal_name(expression.type.declared);
   return std::string(kind == ExpressionKind::kSearchedCase || kind == ExpressionKind::kSimpleCase
                          ? "case"

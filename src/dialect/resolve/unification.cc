@@ -348,6 +348,12 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
                                      (!is_range_test || first.kind == ExpressionKind::kColumn);
     return unify_dynamic_operands(operands, keeps_items_untyped ? DeclaredType() : common.type);
   }
+  // PostgreSQL compares only arrays of one type.
+  for (const Expression* operand : operands) {
+    if (get_element_type(common.type.type) != kUnknown && !operand->is_flexible &&
+        operand->get_type() != common.type.type)
+      common.mismatch = operand;
+  }
   if (common.mismatch != nullptr) {
     const Token& symbol = cursor_.get_token(token_index);
     cursor_.throw_error(

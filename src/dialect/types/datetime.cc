@@ -24,8 +24,8 @@ int64_t get_whole_seconds(int64_t time_us) {
 
 // Converts the time `local_us`, which has the offset `offset_us`, to UTC.
 int64_t subtract_offset(int64_t local_us, int64_t offset_us) {
-  const bool passes_last_year = local_us < kEndTimeUs && offset_us < 0 && local_us - offset_us >= kEndTimeUs;
-  return passes_last_year ? local_us - offset_us : add_time_units(local_us, -offset_us, 1);
+  return offset_us < 0 && local_us < kEndTimeUs ? check_instant(local_us - offset_us)
+                                                : add_time_units(local_us, -offset_us, 1);
 }
 
 // Reads the stored forms and the common forms of ISO 8601 without allocating. Gives nothing for any other
@@ -42,9 +42,9 @@ class IsoParser {
         consume_prefix(rest_, " ") || consume_prefix(rest_, "T") ? read_time_of_day() : 0;
     const std::optional<int64_t> offset_us = read_offset();
     const absl::CivilDay date(year, month, day);
-    if (is_valid_ && rest_.empty() && year == 9999 && month == 13 && day >= 1 && day <= 7 &&
-        type == Type::kTimestampTz && !offset_us && zone.is_utc())
-      return kEndTimeUs + (day - 1) * kMicrosecondsPerDay + time_of_day_us;
+    if (is_valid_ && rest_.empty() && year == 9999 && month == 13 && day == 1 && type == Type::kTimestampTz &&
+        !offset_us && zone.is_utc())
+      return kEndTimeUs + time_of_day_us;
     if (!is_valid_ || !rest_.empty() || year == 0 || date.month() != month || date.day() != day)
       return std::nullopt;
     const int64_t date_us = get_time_us(date);
@@ -102,6 +102,11 @@ class IsoParser {
 int64_t parse_datetime(std::string_view text, Type type, TimeZone zone) {
   const std::optional<int64_t> time_us = IsoParser(text).parse_timestamp(type, zone);
   return time_us ? *time_us : decode_datetime(text, type, zone);
+}
+
+int64_t check_instant(int64_t time_us) {
+  return time_us >= kEndTimeUs && time_us < kEndTimeUs + kMicrosecondsPerDay ? time_us
+                                                                             : add_time_units(0, time_us, 1);
 }
 
 int64_t require_finite_time(int64_t time_us) {

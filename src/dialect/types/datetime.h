@@ -34,6 +34,9 @@ int64_t require_finite_time(int64_t time_us);
 // form begins with this instead of "10000-01", so that it sorts as the time does.
 inline constexpr std::string_view kYear10000Prefix = "9999-13";
 
+// Returns `time_us`, or throws if it is outside the range of a TIMESTAMPTZ.
+int64_t check_instant(int64_t time_us);
+
 // Reads PostgreSQL's input. Only kTimestampTz applies the offset, or `zone` if there is none. kDate drops the
 // time of day.
 int64_t parse_datetime(std::string_view text, Type type, TimeZone zone = {});

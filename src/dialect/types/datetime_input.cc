@@ -68,8 +68,17 @@ class DatetimeDecoder {
       find_zone(0);
       return time_of_day_us;
     }
+    // The output of the last instants has this date in UTC.
+    if (type_ == Type::kTimestampTz && std::tuple(year_, month_, day_) == std::tuple(10'000, 1, 1) &&
+        !is_before_year_1_) {
+      const int64_t local_us =
+          get_time_us(absl::CivilDay(9999, 12, 31)) + kMicrosecondsPerDay + time_of_day_us;
+      return check_instant(local_us -
+                           find_zone(local_us).get_offset_at_local(local_us / kMicrosecondsPerSecond) *
+                               kMicrosecondsPerSecond);
+    }
     const int64_t date_us = get_date();
-    const TimeZone zone = find_zone(date_us);
+    const TimeZone zone = find_zone(date_us + time_of_day_us);
     if (type_ == Type::kTime && !has_any(kClock)) throw_syntax_error();
     if (type_ == Type::kDate || type_ == Type::kTime) return type_ == Type::kDate ? date_us : time_of_day_us;
     return convert_to_utc(date_us + time_of_day_us, type_ == Type::kTimestampTz ? zone : TimeZone());
@@ -182,9 +191,10 @@ class DatetimeDecoder {
     } else if (word == "dst") {
       add_parts(kDaylightSaving);
     } else if (is_any_of(word, {"now", "today", "tomorrow", "yesterday"})) {
-      throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
-                               .message = fmt::format("the input \"{}\" is not supported", word),
-                               .hint = "Use now() or CURRENT_DATE."});
+      throw SqlException(Error{
+          .sqlstate = sqlstate::kFeatureNotSupported,
+          .message = fmt::format("\"{}\" is supported only as a whole literal, outside definitions", word),
+          .hint = "Use now() or CURRENT_DATE."});
     } else if (word != "at" && word != "on") {
       read_zone_name(word);
     }
@@ -309,8 +319,8 @@ class DatetimeDecoder {
     return get_time_us(date);
   }
 
-  TimeZone find_zone(int64_t date_us) const {
-    const int64_t time_s = date_us / kMicrosecondsPerSecond;
+  TimeZone find_zone(int64_t local_us) const {
+    const int64_t time_s = local_us / kMicrosecondsPerSecond;
     std::optional<TimeZone> zone = has_any(kZone) ? TimeZone::make_fixed(offset_s_) : session_zone_;
     if (!zone_name_.empty()) zone = TimeZone::parse_specification(zone_name_, session_zone_, time_s);
     if (!zone && std::ranges::all_of(zone_name_, absl::ascii_isalpha)) throw_syntax_error();

@@ -155,15 +155,18 @@ std::optional<TimeZone> TimeZone::parse_name(std::string_view name, std::string*
 }
 
 std::optional<TimeZone> TimeZone::parse_specification(std::string_view name, TimeZone session_zone,
-                                                      int64_t time_s) {
+                                                      int64_t time_s, bool is_local_time) {
   const std::string upper_name = to_upper(name);
+  const auto find_in_region = [&](TimeZone region) {
+    return find_used_abbreviation(get_region_rules(region.region_index_), upper_name,
+                                  time_s - (is_local_time ? region.get_offset_at_local(time_s) : 0));
+  };
   std::optional<int32_t> offset_s;
   if (session_zone.region_index_ >= 0 && name.size() < 6 && name.find('/') == std::string_view::npos)
-    offset_s = find_used_abbreviation(get_region_rules(session_zone.region_index_), upper_name, time_s);
+    offset_s = find_in_region(session_zone);
   if (!offset_s) offset_s = find_abbreviation(upper_name);
   // PostgreSQL reads this abbreviation as the region that uses it.
-  if (!offset_s && upper_name == "MSK")
-    offset_s = find_used_abbreviation(get_region_rules(*find_region("Europe/Moscow")), upper_name, time_s);
+  if (!offset_s && upper_name == "MSK") offset_s = find_in_region(*parse_name("Europe/Moscow"));
   if (!offset_s && find_region(name)) return parse_name(name);
   if (!offset_s) offset_s = parse_posix_offset(name);
   return offset_s ? std::optional(make_fixed(*offset_s)) : std::nullopt;

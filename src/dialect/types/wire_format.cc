@@ -138,13 +138,16 @@ void append_numeric(std::string& output, std::string_view text) {
   }
 }
 
-// A date or a timestamp is a count of `unit_us` since PostgreSQL's epoch, whose extremes are the infinities.
+// A date or a timestamp is a count of days or microseconds since PostgreSQL's epoch, whose extremes are the
+// infinities.
 template <typename Integer>
-int64_t read_time(BinaryReader& reader, int64_t unit_us) {
+int64_t read_time(BinaryReader& reader, Type type) {
   const auto count = reader.read_integer<Integer>();
   if (count == std::numeric_limits<Integer>::max()) return kInfiniteFutureUs;
-  return count == std::numeric_limits<Integer>::min() ? kInfinitePastUs
-                                                      : add_time_units(kPostgresEpochUs, count, unit_us);
+  if (count == std::numeric_limits<Integer>::min()) return kInfinitePastUs;
+  if (type == Type::kTimestampTz)
+    return check_instant(std::min<int64_t>(count, INT64_MAX / 2) + kPostgresEpochUs);
+  return add_time_units(kPostgresEpochUs, count, type == Type::kDate ? kMicrosecondsPerDay : 1);
 }
 
 template <typename Integer>
@@ -267,10 +270,10 @@ Value read_value(BinaryReader& reader, Type type) {
     case Type::kUuid:
       return format_uuid(reader.read_bytes(16));
     case Type::kDate:
-      return format_datetime(read_time<int32_t>(reader, kMicrosecondsPerDay), type);
+      return format_datetime(read_time<int32_t>(reader, type), type);
     case Type::kTimestamp:
     case Type::kTimestampTz:
-      return format_datetime(read_time<int64_t>(reader, 1), type);
+      return format_datetime(read_time<int64_t>(reader, type), type);
     case Type::kTime:
       return format_time_of_day(reader.read_integer<int64_t>());
     case Type::kInterval:

@@ -21,8 +21,11 @@ SELECT to_char(INTERVAL '1 day', 'Day');
 
 -- expect: answer
 SELECT 'infinity'::date, '-infinity'::timestamp + INTERVAL '1 month', 'infinity'::timestamptz::date + 1, date('infinity'::timestamp), isfinite('infinity'::date), date_trunc('day', '-infinity'::timestamptz), to_char('infinity'::date, 'YYYY'), to_json('infinity'::timestamptz);
-SET TIME ZONE 'Asia/Tokyo'; UPDATE t SET z = 'infinity', d = '-infinity' WHERE id = 3; SELECT id, z, d < z, z::timestamp, z AT TIME ZONE 'UTC', ts < z FROM t ORDER BY z, d;
-SET TIME ZONE 'America/New_York'; UPDATE t SET z = '9999-12-31 23:59:59' WHERE id = 3; SELECT id, z, z::date, z::text, z - ts, z > '9999-12-31 12:00' FROM t ORDER BY z, id;
+SET TIME ZONE 'Asia/Tokyo'; UPDATE t SET z = 'infinity', d = '-infinity' WHERE id = 3; SELECT id, z, d < z, z::timestamp, z AT TIME ZONE 'UTC', ts < z FROM t ORDER BY t.z, t.d;
+SET TIME ZONE 'America/New_York'; UPDATE t SET z = '9999-12-31 23:59:59' WHERE id = 3; SELECT id, z, z::date, z::text, z - ts, z > '9999-12-31 12:00' FROM t ORDER BY t.z, id;
 SELECT '9999-12-31 23:00-05'::timestamptz;
 SELECT 1_000, 0x_ff, -0b101, 0o17, 1_0.5_0, -0x8000000000000000, 0xffffffffffffffff, '0x1F'::int, ' -1_000 '::bigint, '\101'::"char";
 SELECT pg_input_is_valid('1x', 'int4'), pg_input_is_valid('2026-02-30', 'date'), pg_input_is_valid('abc', 'varchar(3)'), pg_input_is_valid('1.5', 'numeric(2,1)');
+SELECT '10000-01-01 04:59:59+00'::timestamptz, '10000-01-01 04:00+09'::timestamptz;
+SET TIME ZONE 'Asia/Tokyo'; SELECT 'now' = now(), DATE 'tomorrow' - CURRENT_DATE, TIMESTAMPTZ 'today' = CURRENT_DATE, TIME 'now' = LOCALTIME, '2011-03-27 01:00 MSK'::timestamptz;
+SELECT a, TIMESTAMP '2026-01-01' AT TIME ZONE a, TIMESTAMP '1970-01-01' AT TIME ZONE a FROM string_to_table('Z ZULU UT UCT GMT WET WETDST BST CET MET MEZ WAT CEST CETDST MEST MESZ METDST EET IST SAST EEST EETDST EAT PKT NPT MMT ICT HKT AWST PHT MYT JST KST ACST AEST ACDT AEDT NZST NZDT NDT BRT ADT NST AST EDT EST CDT CST MDT MST PDT PST AKDT AKST HST MSK', ' ') a ORDER BY a;

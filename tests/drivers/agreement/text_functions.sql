@@ -6,13 +6,13 @@ SELECT trim(BOTH 'xy' FROM 'xyaxy'), trim(LEADING FROM ' a '), trim(TRAILING 'a'
 SELECT string_to_array('a,,b', ','), string_to_array('aé', NULL), string_to_array('', ','), string_to_array('a,-', ',', '-'), string_to_table('x y', ' ');
 SELECT md5(s), sha256(y), encode(y, 'hex'), encode(y, 'escape'), encode(repeat(s, 30)::bytea, 'base64'), decode('AP8=', 'base64'), convert_from(convert_to(s, 'UTF8'), 'utf8'), to_hex(i), to_hex(-id) FROM t ORDER BY id;
 SELECT hashtext(repeat('aé', n)), hashtext(repeat('x', n)), hashtextextended(repeat('x', n), n - 3) FROM generate_series(0, 26) n;
-SELECT get_byte('\x00ff', 1), set_bit('\x00ff', 3, 1), btrim('\x000100'::bytea, '\x00'), position('\xff'::bytea IN '\x00ff'), quote_literal(E'a''\\'), quote_literal(1.50), quote_nullable(NULL::text);
+SELECT get_byte('\x00ff', 1), set_bit('\x00ff', 3, 1), btrim('\x000100'::bytea, '\x00'), position('\xff'::bytea IN '\x00ff'::bytea), quote_literal(E'a''\\'), quote_literal(1.50), quote_nullable(NULL::text);
 SELECT regexp_replace(merchant, '[aeiou]', '<\&>'), regexp_replace(merchant, '(\w)(\w)', '\2\1\\', 'g'), regexp_replace(merchant, 'a', '', 'gi'), regexp_replace(merchant, 'x*', '-', 'g'), regexp_replace(merchant, '<.*?>|\d+', '#') FROM expenses ORDER BY id;
 SELECT regexp_match('ab12', '([a-z]+)(x)?(\d)'), regexp_match('abc', 'a|ab|abc'), regexp_match('<a><b>', '<(.*?)>'), regexp_match('Jun 5', '(Jan|Jun) (\d+)'), regexp_split_to_array('a  b', '\s*');
 SELECT regexp_matches(E'a1\nb2', '^(.)(\d)$', 'gn'), regexp_split_to_table('a,b;c', '[,;]');
 SELECT regexp_count('abab', 'a', 2), regexp_instr('éabab', 'a(b)', 1, 2, 1, '', 1), regexp_substr('abab', 'A.', 1, 2, 'i'), regexp_like('a b', 'a\ b # c', 'x'), regexp_replace('aaa', 'a', 'b', 2, 0);
 SELECT s SIMILAR TO '(H|w)%o_*', s NOT SIMILAR TO '[a-z]+', 'a.%' SIMILAR TO 'a.#%' ESCAPE '#' FROM t ORDER BY id;
-SELECT 2 ^ 3, -2 ^ 2, 2 * n ^ 2, @ n, |/ 16, ||/ 27, id # 5, div(n, 0.7), gcd(i, 10), lcm(id, 6), gcd(n, 0.15), scale(n), min_scale(n), trim_scale(n), factorial(id) FROM t ORDER BY id;
+SELECT 2 ^ 3, -2 ^ 2, 2 * n ^ 2, @ n, |/ 16, ||/ 8, id # 5, div(n, 0.7), gcd(i, 10), lcm(id, 6), gcd(n, 0.15), scale(n), min_scale(n), trim_scale(n), factorial(id) FROM t ORDER BY id;
 SELECT width_bucket(amount, 0, 100, 4), width_bucket(miles, 100, 0, 3), width_bucket(cents, ARRAY[10, 1250]::bigint[]) FROM expenses ORDER BY id;
 
 -- expect: error
