@@ -1,6 +1,9 @@
 #include "sql/row_observer.h"
 
 #include "base/sqlstate.h"
+#include "dialect/syntax/ascii.h"
+#include "sql/locks/lock_functions.h"
+#include "sql/locks/lock_probe.h"
 #include "sql/schema/schema_cache.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/sqlite_error.h"
@@ -81,13 +84,15 @@ RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects
   });
 }
 
-void RowObserver::begin_statement(TrackingOptions tracking) {
+void RowObserver::begin_statement(TrackingOptions tracking, LockProbe* lock_probe) {
+  lock_probe_ = lock_probe;
   tracker_.begin_statement(tracking);
   violation_.reset();
   tables_at_max_rowid_.clear();
 }
 
 void RowObserver::end_statement() {
+  lock_probe_ = nullptr;
   if (violation_) throw SqlException(*violation_);
   for (const TableLayout* layout : std::exchange(tables_at_max_rowid_, {})) create_rowid_trigger(*layout);
 }
@@ -151,6 +156,8 @@ void RowObserver::observe_change(const TableLayout& layout, const Change& change
       check_new_value(layout, index, change);
     hash_value(new_values[index]);
   }
+  if (lock_probe_ != nullptr && lock_probe_->locks_changed_rows() && depth == 0)
+    lock_changed_row(layout, change);
   if (!tracker_.is_tracking()) return;
   tracker_.track_change({operation, depth, layout.name,
                          operation == SQLITE_UPDATE ? copy_key(layout, old_rowid, old_values) : Row(),
@@ -185,6 +192,20 @@ const std::shared_ptr<const RowObserver::TableLayout>& RowObserver::get_layout(c
     layout.columns.push_back(std::move(column));
   }
   return layouts_.emplace(table, std::make_shared<TableLayout>(std::move(layout))).first->second;
+}
+
+// A deletion from a table with rowids has no old values, so its lock excludes only other deletions unless the
+// rowid is the key. That suffices for an implicit lock.
+void RowObserver::lock_changed_row(const TableLayout& layout, const Change& change) {
+  const bool is_deletion = change.operation == SQLITE_DELETE;
+  Row key;
+  for (size_t index = 0; index < layout.columns.size() && !(is_deletion && layout.has_rowid); ++index) {
+    if (layout.columns[index].is_key)
+      key.push_back(copy_datum((is_deletion ? change.old_values : change.new_values)[index]));
+  }
+  if (key.empty()) key.emplace_back(is_deletion ? change.old_rowid : change.new_rowid);
+  lock_probe_->lock_changed_row(
+      {{LockKind::kRow, to_lower(layout.name), hash_row_key(key)}, LockMode::kNoKeyUpdate});
 }
 
 // The hook cannot tell an assigned rowid from an explicit one, but a BEFORE INSERT trigger can. That
