@@ -18,10 +18,10 @@ class TimeZone {
 
   // Takes the zone of AT TIME ZONE or of a literal: an abbreviation, a region's name or POSIX's syntax, in
   // which
-  // a bare offset counts west too. An abbreviation that `session_zone` has used means its offset near
-  // `time_s`.
+  // a bare offset counts west too. An abbreviation that `session_zone` has used means its offset at `time_s`,
+  // which is in UTC unless `is_local_time`.
   static std::optional<TimeZone> parse_specification(std::string_view name, TimeZone session_zone,
-                                                     int64_t time_s);
+                                                     int64_t time_s, bool is_local_time = true);
   static TimeZone make_fixed(int32_t offset_s) {
     TimeZone zone;
     zone.fixed_offset_s_ = offset_s;
