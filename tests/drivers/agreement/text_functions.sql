@@ -6,7 +6,7 @@ SELECT trim(BOTH 'xy' FROM 'xyaxy'), trim(LEADING FROM ' a '), trim(TRAILING 'a'
 SELECT string_to_array('a,,b', ','), string_to_array('aé', NULL), string_to_array('', ','), string_to_array('a,-', ',', '-'), string_to_table('x y', ' ');
 SELECT md5(s), sha256(y), encode(y, 'hex'), encode(y, 'escape'), encode(repeat(s, 30)::bytea, 'base64'), decode('AP8=', 'base64'), convert_from(convert_to(s, 'UTF8'), 'utf8'), to_hex(i), to_hex(-id) FROM t ORDER BY id;
 SELECT hashtext(repeat('aé', n)), hashtext(repeat('x', n)), hashtextextended(repeat('x', n), n - 3) FROM generate_series(0, 26) n;
-SELECT get_byte('\x00ff', 1), set_bit('\x00ff', 3, 1), btrim('\x000100'::bytea, '\x00'), position('\xff'::bytea IN '\x00ff'::bytea), quote_literal(E'a''\\'), quote_literal(1.50), quote_nullable(NULL::text);
+SELECT get_byte('\x00ff', 1), set_bit('\x00ff'::bytea, 3, 1), btrim('\x000100'::bytea, '\x00'), position('\xff'::bytea IN '\x00ff'::bytea), quote_literal(E'a''\\'), quote_literal(1.50), quote_nullable(NULL::text);
 SELECT regexp_replace(merchant, '[aeiou]', '<\&>'), regexp_replace(merchant, '(\w)(\w)', '\2\1\\', 'g'), regexp_replace(merchant, 'a', '', 'gi'), regexp_replace(merchant, 'x*', '-', 'g'), regexp_replace(merchant, '<.*?>|\d+', '#') FROM expenses ORDER BY id;
 SELECT regexp_match('ab12', '([a-z]+)(x)?(\d)'), regexp_match('abc', 'a|ab|abc'), regexp_match('<a><b>', '<(.*?)>'), regexp_match('Jun 5', '(Jan|Jun) (\d+)'), regexp_split_to_array('a  b', '\s*');
 SELECT regexp_matches(E'a1\nb2', '^(.)(\d)$', 'gn'), regexp_split_to_table('a,b;c', '[,;]');
