@@ -168,10 +168,10 @@ TokenKind Tokenizer::scan_operator() {
     return TokenKind::kOperator;
   }
   for (const std::string_view symbol :
-       {"!~~*", "!~~", "~~*", "~~", "||/", "=>", ":=", "->>", "!~*", "#>>", "::",
-        "||",   "->",  "<=",  ">=", "<>",  "!=", "==", "<<",  ">>",  "!~",  "~*",
-        "@>",   "<@",  "@@",  "@?", "#>",  "#-", "?|", "?&",  "&&",  "^@",  "|/"}) {
-    if (text_.substr(offset_).starts_with(symbol)) {
+       {"!~~*", "!~~", "~~*", "~~", "||/", "=>", ":=", "->>", "!~*", "#>>", "::", "||",
+        "->",   "<=",  ">=",  "<>", "!=",  "==", "<<",  ">>",  "!~",  "~*", "@>",
+        "<@",   "@@",  "@?",  "#>", "#-",  "?|", "?&",  "&&",  "^@",  "|/"}) {
+    if (symbol.front() == first && text_.substr(offset_).starts_with(symbol)) {
       offset_ += symbol.size();
       return TokenKind::kOperator;
     }

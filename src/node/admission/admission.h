@@ -17,8 +17,9 @@ namespace quorate::node {
 // nothing. The others run on the network thread.
 class Admission {
  public:
-  // Whether the connection should first wait for one of its writes to end. Thread-safe.
-  bool must_pause(Priority priority, const ClientLoad& client) const;
+  // Both are thread-safe.
+  AdmissionVerdict check_write(Priority priority, const ClientLoad& client) const;
+  Error refuse_write(Priority priority);
   // Returns 53000, or nullopt after counting the write as outstanding. Thread-safe.
   std::optional<Error> admit_write(Priority priority, const ClientLoad& client);
   // For the first write of an interactive block, whose commit only the limit on memory can then refuse. So an
@@ -36,6 +37,10 @@ class Admission {
     get_class(priority).busy_connection_count = count;
   }
   void set_origin_count(size_t count) { origin_count_ = std::max<size_t>(count, 1); }
+  void set_any_node_refusing(bool is_refusing) { is_any_node_refusing_ = is_refusing; }
+  bool is_refusing() const {
+    return std::ranges::any_of(classes_, [](const PriorityClass& target) { return target.refuses.load(); });
+  }
   void set_outstanding_bytes(size_t byte_count);
   // Call about every 10 ms while there is a master.
   void update_limits(TimePoint now);
@@ -52,10 +57,10 @@ class Admission {
     std::atomic<bool> refuses = false;
     std::atomic<Duration> retry_delay{};
 
-    std::atomic<size_t> outstanding_count = 0;
+    alignas(64) std::atomic<size_t> outstanding_count = 0;
     std::atomic<size_t> starting_block_count = 0;
     std::atomic<size_t> busy_connection_count = 0;
-    std::atomic<uint64_t> refusal_count = 0;
+    alignas(64) std::atomic<uint64_t> refusal_count = 0;
 
     alignas(64) OverloadController controller;
   };
@@ -63,11 +68,11 @@ class Admission {
   PriorityClass& get_class(Priority priority) { return classes_[static_cast<size_t>(priority)]; }
   const PriorityClass& get_class(Priority priority) const { return classes_[static_cast<size_t>(priority)]; }
   bool is_within_limit(Priority priority, const ClientLoad& client) const;
-  bool refuses_excess(Priority priority, const ClientLoad& client) const;
 
   std::array<PriorityClass, kPriorityCount> classes_{
       PriorityClass(Priority::kHigh), PriorityClass(Priority::kNormal), PriorityClass(Priority::kLow)};
   size_t origin_count_ = 1;
+  bool is_any_node_refusing_ = false;
   std::atomic<bool> is_contended_ = false;
   std::atomic<bool> is_memory_short_ = false;
 };
