@@ -129,10 +129,7 @@ def test_delete_with_many_parameters_returns_the_last(block):
     ("TRUNCATE {0} RESTART IDENTITY CASCADE", "RESTART IDENTITY"),
     ("TRUNCATE {0}, {0}", "TRUNCATE of several tables"),
     ("CREATE TABLE {0}_child (id BIGINT REFERENCES {0}); TRUNCATE {0} CASCADE", "CASCADE to other tables"),
-    ("DELETE FROM ONLY {0}", "ONLY before"),
-    ("UPDATE ONLY {0} SET value = ''", "ONLY before"),
     ("create or replace view {0}_view AS SELECT 1", "CREATE OR REPLACE VIEW"),
-    ("move FORWARD 5 IN c", "MOVE"),
     ("CREATE UNIQUE INDEX {0}_index ON {0} (value) WHERE id > 0; "
      "INSERT INTO {0} VALUES (1, 'a') ON CONFLICT (value) WHERE (id > 0) = true DO NOTHING", "partial index"),
 ])

@@ -81,8 +81,7 @@ def test_interval_parameter(connection, login, interval):
     start = datetime.datetime(2026, 4, 15, tzinfo=datetime.timezone.utc)
     assert asyncio.run(subtract_interval()) == start - interval
     assert connection.execute("SELECT %s + %s", [start, interval]).fetchone() == (start + interval,)
-    with expect_sqlstate("0A000"):
-        connection.execute("SELECT %s", [interval])
+    assert connection.execute("SELECT %s", [interval]).fetchone() == (interval,)
 
 
 @pytest.mark.parametrize("timing, expected_status",
