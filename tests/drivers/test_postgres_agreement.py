@@ -108,6 +108,7 @@ def test_scripts_have_the_same_results_and_effects(connection_strings, script):
 @pytest.mark.parametrize("options, data", [
     ("(FORMAT csv, HEADER)", "\n5,a,\n6,b,\n"),
     ("(FORMAT csv)", "5,a,6\n6,b,\n"),
+    ("(FORMAT csv, FORCE_NULL (manager_id), FORCE_NOT_NULL (email))", '5,,""\n6,b,\n'),
     ("(FORMAT csv)", '5,"",\r\n6," a,""b""\n",1\r\n'),
     ("(FORMAT text)", "5\ta\\tb\\x41\\101\t\\N\n"),
 ])
@@ -119,6 +120,17 @@ def test_copy_loads_the_same_rows(connection_strings, options, data):
             return sorted(connection.execute("DELETE FROM users WHERE id > 4 RETURNING *"))
 
     expected, actual = map(load_rows, connection_strings)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("options", ["(FORMAT csv, FORCE_QUOTE *)", "CSV HEADER FORCE QUOTE id, name"])
+def test_copy_writes_the_same_quotes(connection_strings, options):
+    def read_data(connection_string):
+        statement = f"COPY (SELECT id, name, budget FROM users ORDER BY id) TO STDOUT {options}"
+        with psycopg.connect(connection_string) as connection, connection.cursor().copy(statement) as copy:
+            return b"".join(map(bytes, copy))
+
+    expected, actual = map(read_data, connection_strings)
     assert actual == expected
 
 

@@ -28,7 +28,8 @@ void name_scan_columns(ResolvedColumns& columns, size_t value_count, uint32_t to
 
 ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Scope& scope) {
   const size_t earlier_reference_count = scope.progress.reference_count;
-  ResolvedColumns columns;
+  const size_t earlier_effect_count = call_counts_.effect_count;
+ResolvedColumns columns;
   std::vector<std::string> calls;
   bool has_named_columns = false;
   for (Expression& call : table.calls) {
@@ -66,7 +67,9 @@ ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Sc
     std::vector<std::string> names;
     std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
     sql = fmt::format("(SELECT {} FROM {} LIMIT -1 OFFSET 0)", fmt::join(names, ", "), sql);
-  }
+  } else if (call_counts_.effect_count != earlier_effect_count) {
+refuse_effect(table.name_range.begin, "in an item of FROM that refers to an earlier one");
+}
   rewriter_.overwrite_range(table.name_range, std::move(sql));
   for (ResolvedColumn& column : columns) column.is_hidden = table.alias.starts_with(kSetAliasPrefix);
   // The alias of a function with one column also stands for that column's value.
@@ -84,8 +87,10 @@ ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Sc
 
 ResolvedColumns Resolver::resolve_lateral_query(TableReference& table, const Scope& scope) {
   const size_t earlier_reference_count = scope.progress.reference_count;
-  ResolvedColumns columns = resolve_query(*table.query, scope, {.is_table = true});
+  const size_t earlier_effect_count = call_counts_.effect_count;
+ResolvedColumns columns = resolve_query(*table.query, scope, {.is_table = true});
   if (scope.progress.reference_count == earlier_reference_count) return columns;
+if (call_counts_.effect_count != earlier_effect_count) refuse_effect(table.query->range.begin, "in an item of FROM that refers to an earlier one");
   std::vector<std::string> names;
   std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
   const TokenRange range = table.query->range;

@@ -86,7 +86,7 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
     const bool is_user_schema = table.schema.empty() || table.schema == "public" || table.schema == "main";
     const bool is_common_table = table.schema.empty() && scope.has_common_table(table.name);
     const Table* definition =
-        table.query == nullptr && table.arguments.empty() && is_user_schema && !is_common_table
+        table.query == nullptr && table.arguments.empty() && table.calls.empty() && is_user_schema && !is_common_table
             ? context_.schema.find_table(table.name)
             : nullptr;
     if (item.is_nullable && (definition != nullptr || table.query != nullptr)) {

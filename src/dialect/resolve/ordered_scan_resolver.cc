@@ -34,7 +34,7 @@ std::optional<OrderedScan> Resolver::find_ordered_scan(const QueryBlock& block, 
     return std::nullopt;
   const TableReference& table = block.tables.front();
   const bool is_user_table = table.schema.empty() || table.schema == "public" || table.schema == "main";
-  if (table.name.empty() || !is_user_table || !table.column_names.empty() ||
+  if (table.name.empty() || !table.calls.empty() || !is_user_table || !table.column_names.empty() ||
       scope.has_common_table(table.name))
     return std::nullopt;
   const Source& source = scope.sources.front();

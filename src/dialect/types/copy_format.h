@@ -14,6 +14,14 @@ namespace quorate::sql {
 
 enum class CopyHeader { kAbsent, kPresent, kMatch };
 
+// The columns to which a FORCE_ option applies.
+struct CopyColumnSet {
+bool contains(std::string_view name) const;
+
+bool has_all = false;
+std::vector<std::string> names;
+};
+
 struct CopyOptions {
   bool is_csv = false;
   CopyHeader header = CopyHeader::kAbsent;
@@ -21,6 +29,9 @@ struct CopyOptions {
   char quote = '"';
   char escape = '"';
   std::string null_text = "\\N";
+CopyColumnSet forced_quotes;  // FORCE_QUOTE: each value but NULL is written in quotes.
+CopyColumnSet forced_nulls;  // FORCE_NULL: `null_text` in quotes is read as NULL too.
+CopyColumnSet forced_values;  // FORCE_NOT_NULL: `null_text` without quotes is read as text.
 };
 
 // Reads the whole input of a COPY FROM. `data` must outlive the reader.
@@ -37,7 +48,7 @@ class CopyReader {
 
  private:
   bool read_fields(std::vector<Value>& fields);
-  Value read_csv_field();
+  Value read_csv_field(size_t column_index);
   Value read_text_field();
   void read_text_escape(std::string& field);
   bool is_at_field_end() const;
@@ -53,6 +64,9 @@ class CopyReader {
   size_t row_line_number_ = 0;
   std::optional<bool> was_lone_return_;  // Whether the last line ended in CR alone.
 };
+
+// Throws 42P10 if a FORCE_ option names a column that is not among `columns`.
+void check_forced_columns(const CopyOptions& options, std::span<const Column> columns);
 
 // Each appends one line of a COPY TO. The header is the caller's to write, unless it is kAbsent.
 void append_copy_header(std::string& output, std::span<const Column> columns, const CopyOptions& options);
