@@ -231,8 +231,8 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
-                    "DECLARE", "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE", "GRANT",
+                    "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();
@@ -338,7 +338,7 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   if (!parse_procedure_statement(cursor, statement) && !parse_session_statement(cursor, statement) &&
       !classify_data_statement(cursor, statement) && !parse_copy_statement(cursor, statement) &&
       !parse_user_statement(cursor, statement) && !classify_explain(cursor, statement) &&
-      !classify_definition(cursor, statement)) {
+      !classify_definition(cursor, statement) && !parse_cursor_statement(cursor, statement)) {
     refuse_statement(cursor);
   }
   cursor.expect_end();

@@ -44,6 +44,8 @@ enum class StatementKind {
   kClose,                      // NameDetails; the name is empty for ALL
   kDiscard,                    // NameDetails: "all", "plans", "sequences" or "temp"
   kUnlisten,
+  kDeclare,  // CursorDetails
+  kFetch,    // FetchDetails; also MOVE
 };
 
 // A parameter or a literal.
@@ -100,6 +102,22 @@ struct NameDetails {
   std::string name;  // Folded to lower case unless it was quoted.
 };
 
+struct CursorDetails {
+  std::string name;
+  std::string query;             // A kRead.
+  bool is_held = false;          // WITH HOLD.
+  bool is_forward_only = false;  // NO SCROLL.
+};
+
+struct FetchDetails {
+  // kSequential returns up to `count` rows, and the others the one row that `count` leads to.
+  enum class Direction : uint8_t { kSequential, kAbsolute, kRelative };
+
+  std::string name;
+  Direction direction = Direction::kSequential;
+  int64_t count = 1;  // Negative for backward, or from the end.
+};
+
 struct TransactionDetails {
   std::optional<bool> is_read_only;
 };
@@ -137,7 +155,7 @@ struct ParsedStatement {
   std::optional<Operand> request_id;
   std::optional<Operand> priority;
   std::variant<std::monostate, ProcedureDetails, UserDetails, CopyDetails, NameDetails, TransactionDetails,
-               SettingDetails, SessionFunctionDetails>
+               SettingDetails, SessionFunctionDetails, CursorDetails, FetchDetails>
       details;
   size_t token_count = 0;
   Locking locking = Locking::kNone;

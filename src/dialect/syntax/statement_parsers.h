@@ -14,6 +14,7 @@ bool parse_copy_statement(TokenCursor& cursor, ParsedStatement& statement);
 
 // Sets the kind and verb of the query or DML statement at the cursor, and consumes it.
 bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement);
+bool parse_cursor_statement(TokenCursor& cursor, ParsedStatement& statement);
 
 // Reads a parameter or a literal, with an optional cast and parentheses. Returns nothing at any other token.
 std::optional<Operand> read_operand(TokenCursor& cursor);

@@ -79,7 +79,8 @@ bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
   }
   if (can_outlast_rollback_to(parsed.kind) && transaction_.can_resume_after_deferred_error()) return true;
   if (releases_session_locks(parsed) && transaction_.has_deferred_locks()) return true;
-  return is_cluster_function(parsed) || parsed.kind == StatementKind::kRollback ||
+  return is_cluster_function(parsed) || parsed.kind == StatementKind::kDeclare ||
+         parsed.kind == StatementKind::kRollback ||
          (parsed.kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed);
 }
 
@@ -95,6 +96,8 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
     if (messages_.is_message_cancelled()) throw SqlException(execution::make_cancellation_error());
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
+  } else if (kind == StatementKind::kDeclare) {
+    co_await declare_cursor(*portal);
   } else if (is_cluster_function(prepared.parsed)) {
     if (transaction_.is_open()) {
       throw SqlException(sqlstate::kActiveSqlTransaction,
@@ -263,6 +266,9 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
     case StatementKind::kCommit:
     case StatementKind::kRollback:
       return run_transaction_end(portal);
+    case StatementKind::kFetch:
+      run_fetch(portal);
+      break;
     case StatementKind::kShow:
       run_show(context_, portal);
       portal.estimated_bytes += estimate_bytes(portal.result->values);
@@ -276,6 +282,39 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
       break;
   }
   return std::nullopt;
+}
+
+Task<> PortalRunner::declare_cursor(Portal& portal) {
+  const auto& details = std::get<sql::CursorDetails>(portal.statement->parsed.details);
+  if (!details.is_held && transaction_.get_status() == TransactionStatus::kIdle)
+    throw SqlException(sqlstate::kNoActiveSqlTransaction,
+                       "DECLARE CURSOR can only be used in transaction blocks");
+  context_.portals.check_cursor_name(details.name);
+  if (must_confirm_login(StatementKind::kRead)) co_await confirm_login(StatementKind::kRead);
+  auto query = std::make_shared<PreparedStatement>(
+      details.query, portal.statement->declared_types,
+      sql::parse_statement(details.query, get_memory_shares().max_token_count));
+  const auto rows = std::make_shared<Portal>(Portal{.statement = query,
+                                                    .parameters = std::move(portal.parameters),
+                                                    .declared_types = portal.declared_types});
+  context_.pipeline.get_open_reply().add_start(
+      rows, transaction_.defer_statement(take_statement(*rows), query->parsed));
+  co_await transaction_.finish_deferred_work();
+  context_.portals.add_cursor(details.name, {rows, details.is_held, details.is_forward_only});
+  portal.result = {.tag = portal.statement->parsed.verb};
+}
+
+void PortalRunner::run_fetch(Portal& portal) {
+  const sql::ParsedStatement& parsed = portal.statement->parsed;
+  const auto& fetch = std::get<sql::FetchDetails>(parsed.details);
+  Cursor& cursor = context_.portals.get_cursor(fetch.name);
+  sql::StatementResult& result = *portal.result;
+  const bool returns_rows = parsed.verb == "FETCH";
+  if (returns_rows) result.columns = cursor.get_columns();
+  result.tag =
+      fmt::format("{} {}", parsed.verb, cursor.fetch_rows(fetch, returns_rows ? &result.values : nullptr));
+  portal.time_zone = context_.settings.get_values().time_zone;
+  portal.estimated_bytes += estimate_bytes(result.values);
 }
 
 void PortalRunner::change_settings(Portal& portal) {
@@ -324,7 +363,8 @@ void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
     if (!statements_.remove(name)) StatementTable::throw_missing(name);
   } else if (parsed.kind == StatementKind::kClose) {
     if (name.empty()) return context_.portals.clear();
-    context_.portals.get(name);  // Throws if it is missing.
+    if (context_.portals.find_cursor(name) == nullptr)
+      context_.portals.get(name);  // Throws if it is missing.
     context_.portals.remove(name);
   } else if (name == "all") {
     if (transaction_.is_open()) {

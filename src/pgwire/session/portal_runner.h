@@ -30,6 +30,8 @@ class PortalRunner {
   Task<std::string> receive_copy_data(const PreparedStatement& statement);
   // Returns the statement index for the portal's slot, if the result depends on a commit.
   std::optional<size_t> run_session_statement(Portal& portal);
+  Task<> declare_cursor(Portal& portal);
+  void run_fetch(Portal& portal);
   void change_settings(Portal& portal);
   std::optional<size_t> run_transaction_end(Portal& portal);
   void run_cleanup_statement(const sql::ParsedStatement& parsed);

@@ -36,6 +36,25 @@ bool retain_result(Portal& portal) {
 
 }  // namespace
 
+void PortalTable::check_cursor_name(const std::string& name) const {
+  check_limit(cursors_.size() + 1, limits::kMaxPortalCount, "cursor count", "kMaxPortalCount");
+  if (cursors_.contains(name) || named_portals_.contains(name))
+    throw SqlException(sqlstate::kDuplicateCursor, fmt::format("cursor \"{}\" already exists", name));
+}
+
+void PortalTable::add_cursor(const std::string& name, Cursor cursor) {
+  if (!cursor.portal->result || !retain_result(*cursor.portal))
+    throw SqlException(sqlstate::kBusy,
+                       "cursors and suspended portals hold their whole share of memory_limit");
+  cursor.portal->bind_number = ++bind_count_;
+  cursors_.emplace(name, std::move(cursor));
+}
+
+Cursor& PortalTable::get_cursor(std::string_view name) {
+  if (Cursor* cursor = find_cursor(name)) return *cursor;
+  throw SqlException(sqlstate::kInvalidCursorName, fmt::format("cursor \"{}\" does not exist", name));
+}
+
 bool PortalTable::retain_results() {
   bool has_room = unnamed_portal_ == nullptr || retain_result(*unnamed_portal_);
   for (const auto& [name, portal] : named_portals_) has_room &= retain_result(*portal);

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "pgwire/errors.h"
+#include "pgwire/session/cursor.h"
 #include "pgwire/session/portal.h"
 
 namespace quorate::pgwire {
@@ -29,7 +30,18 @@ class PortalTable {
     throw SqlException(sqlstate::kInvalidCursorName, fmt::format("portal \"{}\" does not exist", name));
   }
 
+  // Throws unless a cursor of that name can be added.
+  void check_cursor_name(const std::string& name) const;
+  // Moves the cursor's rows to the pool of portals.
+  void add_cursor(const std::string& name, Cursor cursor);
+  Cursor* find_cursor(std::string_view name) {
+    const auto entry = cursors_.find(name);
+    return entry != cursors_.end() ? &entry->second : nullptr;
+  }
+  Cursor& get_cursor(std::string_view name);
+
   void remove(std::string_view name) {
+    if (!cursors_.empty()) cursors_.erase(std::string(name));
     if (name.empty()) unnamed_portal_.reset();
     named_portals_.erase(std::string(name));
   }
@@ -38,6 +50,7 @@ class PortalTable {
   // Removes the named portals that were added after get_bind_count returned `bind_count`.
   void remove_newer(uint64_t bind_count) {
     std::erase_if(named_portals_, [&](const auto& entry) { return entry.second->bind_number > bind_count; });
+    std::erase_if(cursors_, [&](const auto& entry) { return entry.second.portal->bind_number > bind_count; });
   }
 
   // The queries of named portals that have been bound and not executed.
@@ -50,9 +63,20 @@ class PortalTable {
     return portals;
   }
 
-  void clear() {
+  // Call at the end of a transaction. Only cursors WITH HOLD outlast it.
+  void end_transaction() {
     unnamed_portal_.reset();
     named_portals_.clear();
+    std::erase_if(cursors_, [](const auto& entry) { return !entry.second.is_held; });
+    earlier_bind_count_ = bind_count_;
+  }
+
+  // Call before end_transaction, if the transaction is rolled back.
+  void remove_uncommitted() { remove_newer(earlier_bind_count_); }
+
+  void clear() {
+    end_transaction();
+    cursors_.clear();
   }
 
   // Call when the transaction stays open after its statements have run. Moves large results from the working
@@ -66,13 +90,17 @@ class PortalTable {
     for (const auto& [name, portal] : named_portals_) {
       bytes += name.size() + portal->estimated_bytes + portal->statement->text.size();
     }
+    for (const auto& [name, cursor] : cursors_)
+      bytes += name.size() + cursor.portal->estimated_bytes + cursor.portal->statement->text.size();
     return bytes;
   }
 
  private:
   std::shared_ptr<Portal> unnamed_portal_;
   std::map<std::string, std::shared_ptr<Portal>, std::less<>> named_portals_;
+  std::map<std::string, Cursor, std::less<>> cursors_;
   uint64_t bind_count_ = 0;
+  uint64_t earlier_bind_count_ = 0;  // At the end of the last transaction.
 };
 
 }  // namespace quorate::pgwire

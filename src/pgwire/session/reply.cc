@@ -24,7 +24,7 @@ bool can_have_rows(const Portal& portal) {
   const sql::ParsedStatement& parsed = statement.parsed;
   if (parsed.kind == StatementKind::kCopyTo) return true;
   if (statement.is_described) return !statement.description.columns.empty();
-  return parsed.kind == StatementKind::kCall || parsed.verb == "SELECT" ||
+  return parsed.kind == StatementKind::kCall || parsed.verb == "SELECT" || parsed.verb == "FETCH" ||
          !std::ranges::search(statement.text, std::string_view("returning"), {}, absl::ascii_tolower).empty();
 }
 

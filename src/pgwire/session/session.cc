@@ -296,6 +296,10 @@ Task<> Session::handle_bind(std::string_view body) {
 
 Task<> Session::handle_describe(std::string_view body) {
   const auto [target, name] = read_target(body);
+  if (const Cursor* cursor = target == kPortalTarget ? context_.portals.find_cursor(name) : nullptr) {
+    append_row_description(context_.get_output(), cursor->get_columns(), {});
+    return {};
+  }
   if (target == kPortalTarget) {
     const std::shared_ptr<Portal>& portal = context_.portals.get(name);
     portal->has_received_describe = true;

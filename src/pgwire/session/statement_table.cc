@@ -258,7 +258,15 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
 
   std::optional<Index> snapshot_index;
   statement->is_described = true;
-  if (!needs_schema(statement->parsed)) {
+  if (const auto* cursor = std::get_if<sql::CursorDetails>(&statement->parsed.details)) {
+    const StatementPointer query =
+        co_await describe(cursor->query, statement->declared_types, /*can_postpone=*/false);
+    statement->description.parameter_types = query->description.parameter_types;
+  } else if (const auto* fetch = std::get_if<sql::FetchDetails>(&statement->parsed.details)) {
+    const Cursor* source =
+        statement->parsed.verb == "FETCH" ? context_.portals.find_cursor(fetch->name) : nullptr;
+    if (source != nullptr) statement->description.columns = source->get_columns();
+  } else if (!needs_schema(statement->parsed)) {
     statement->description = describe_session_statement(context_, statement->parsed);
   } else if (can_postpone && transaction_.has_ddl() && transaction_.has_deferred_statements()) {
     // Running them here would expose a batch that arrives whole to 40001.

@@ -194,7 +194,8 @@ void Transaction::end_transaction(bool is_committed) {
     context_.settings.roll_back();
   }
   if (state_.has_ddl) ++context_.ddl_count;
-  context_.portals.clear();
+  if (!is_committed) context_.portals.remove_uncommitted();
+  context_.portals.end_transaction();
   if (context_.locks.has_locks()) context_.locks.end_transaction(state_.is_lock_fence_applied);
   state_ = {};
 }
