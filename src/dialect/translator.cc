@@ -92,7 +92,7 @@ Translation translate_copy_from(const CopyDetails& copy, Schema& schema) {
     const Type type = translation.parameter_types[index];
     translation.columns.push_back({names[index], type == Type::kUnknown ? Type::kText : type});
   }
-check_forced_columns(copy.options, translation.columns);
+  check_forced_columns(copy.options, translation.columns);
   return translation;
 }
 
@@ -107,11 +107,11 @@ Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context)
 
 Translation translate_source(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
   if (parsed.kind == StatementKind::kCopyTo) {
-const auto& copy = std::get<CopyDetails>(parsed.details);
-Translation translation = translate_copy_to(copy, context);
-check_forced_columns(copy.options, translation.columns);
-return translation;
-}
+    const auto& copy = std::get<CopyDetails>(parsed.details);
+    Translation translation = translate_copy_to(copy, context);
+    check_forced_columns(copy.options, translation.columns);
+    return translation;
+  }
   if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) {
     const std::optional<std::string> answer = answer_client_query(text, context.schema);
     if (answer) context.typing = Typing::kLoose;
@@ -175,7 +175,8 @@ Translation translate_with_parameters(std::string_view body, const ParsedStateme
 
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
                                 std::span<const Type> declared_types, Typing typing) {
-  if (parsed.kind == StatementKind::kCopyFrom) return translate_copy_from(std::get<CopyDetails>(parsed.details), schema);
+  if (parsed.kind == StatementKind::kCopyFrom)
+    return translate_copy_from(std::get<CopyDetails>(parsed.details), schema);
   ResolverContext context{.schema = schema, .typing = typing};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));

@@ -16,7 +16,7 @@ std::string repeat_text(std::string_view text, size_t count) {
 
 TEST(TranslatorTest, LeavesSqliteSyntaxUnchanged) {
   for (const char* text : {
-           "SELECT [i], `s`, x'00', 0x1F, -1.5, a.*, i ISNULL, s NOT GLOB 'a', b IS NOT TRUE FROM t a NOT "
+           "SELECT [i], `s`, x'00', -1.5, a.*, i ISNULL, s NOT GLOB 'a', b IS NOT TRUE FROM t a NOT "
            "INDEXED",
            "SELECT total(i) FILTER (WHERE b) OVER (w ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM t WINDOW "
            "w "

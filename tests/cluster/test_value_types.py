@@ -21,7 +21,7 @@ def connection(cluster):
 
 @pytest.mark.parametrize("setting", [
     "search_path = tenant", "search_path = '$user', tenant", "extra_float_digits = 0",
-    "IntervalStyle = sql_standard"])
+    "IntervalStyle = sql_standard", "IntervalStyle = postgres_verbose"])
 def test_setting_that_would_change_answers_is_refused(connection, setting):
     with pytest.raises(psycopg.DataError, match="invalid value for parameter"):
         connection.execute(f"SET {setting}")
@@ -102,3 +102,12 @@ def test_trigger_cannot_truncate(connection):
     connection.execute("CREATE TABLE resets (id INT)")
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         connection.execute("CREATE TRIGGER reset AFTER INSERT ON resets BEGIN TRUNCATE resets; END")
+
+
+@pytest.mark.parametrize("literal, expected", [
+    ("0", "PT0S"), ("1 year 2 mons -3 days", "P1Y2M-3D"), ("-100:00:10", "PT-100H-10S"),
+    ("1 day 00:02:00.25", "P1DT2M0.25S"), ("-0.5 s", "PT-0.5S")])
+def test_interval_style_applies_to_results(connection, literal, expected):
+    connection.execute("SET IntervalStyle = iso_8601")
+    result = connection.pgconn.exec_(f"SELECT interval '{literal}', ARRAY[interval '{literal}']".encode())
+    assert [result.get_value(0, index).decode() for index in range(2)] == [expected, f"{{{expected}}}"]

@@ -218,11 +218,15 @@ Value sort_array(Arguments arguments) {
   TypedArray array(arguments, 0);
   const bool is_descending = arguments.size() > 2 && get_boolean_argument(arguments[1]);
   const bool are_nulls_first = arguments.size() > 3 ? get_boolean_argument(arguments[2]) : is_descending;
-  std::ranges::stable_sort(array.elements, [&](const Value& left, const Value& right) {
-    return is_descending ? array.is_less(right, left) : array.is_less(left, right);
+  std::ranges::sort(array.elements, [&](const Value& left, const Value& right) {
+    if (is_null(left) != is_null(right)) return is_null(left) == are_nulls_first;
+    if (array.is_less(left, right)) return !is_descending;
+    if (array.is_less(right, left)) return is_descending;
+    // Equal intervals can differ in text, and their order must not depend on the standard library.
+    const auto* left_text = std::get_if<std::string>(&left);
+    const auto* right_text = std::get_if<std::string>(&right);
+    return left_text && right_text && *left_text < *right_text;
   });
-  std::ranges::stable_partition(array.elements,
-                                [&](const Value& element) { return is_null(element) == are_nulls_first; });
   return array.format_value();
 }
 

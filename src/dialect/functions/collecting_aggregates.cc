@@ -65,7 +65,7 @@ class Concatenation {
     if (is_distinct) {
       std::string key;
       append_packed_values(key, arguments);
-      const size_t key_bytes = sizeof key + key.size();
+      const size_t key_bytes = sizeof(std::string) + key.size();
       if (!rows_.insert(std::move(key)).second) return;
       key_bytes_ += key_bytes;
     }

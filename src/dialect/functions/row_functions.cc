@@ -64,7 +64,8 @@ class PackedReader {
   template <typename Number>
   Number read_number() {
     Number number{};
-    std::memcpy(&number, read_bytes(sizeof number).data(), sizeof number);
+    const std::string_view bytes = read_bytes(sizeof number);
+    std::memcpy(&number, bytes.data(), bytes.size());
     return number;
   }
 

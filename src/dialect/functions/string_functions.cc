@@ -44,7 +44,7 @@ Value repeat_argument(Arguments arguments) {
 template <bool is_left>
 Value pad_text(Arguments arguments) {
   const size_t length = get_count_argument(arguments[1]);
-  const std::string text(get_text_prefix(get_text_argument(arguments[0]), length));
+  std::string text(get_text_prefix(get_text_argument(arguments[0]), length));
   const std::string_view fill =
       arguments.size() > 2 ? std::string_view(get_text_argument(arguments[2])) : " ";
   if (fill.empty()) return text;

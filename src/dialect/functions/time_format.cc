@@ -24,7 +24,7 @@ std::span<const std::string_view> get_keywords() {
                         "TZ US WW W Y,YYY YYYY YYY YY Y",
                         ' '))
       names.insert(names.end(), {std::string(name), absl::AsciiStrToLower(name)});
-    std::ranges::stable_sort(names, std::greater(), &std::string::size);
+    std::ranges::sort(names, std::greater(), &std::string::size);
     return names;
   }();
   static const std::vector<std::string_view> kKeywords(kNames.begin(), kNames.end());

@@ -54,13 +54,16 @@ void lower_distinct_on(const Scope& scope, std::span<Expression* const> distinct
   }
   std::ranges::copy_if(partition, std::back_inserter(ordering),
                        [&](const std::string& column) { return unsorted_keys.erase(column) != 0; });
+  // Without ORDER BY, PostgreSQL returns the rows in the order of the keys, and applications rely on it.
+  const std::string inner_ordering =
+      ordering_keys.empty() ? fmt::format(" ORDER BY {}", fmt::join(ordering, ", ")) : "";
   const TokenRange items{block.items.front().range.begin, block.items.back().range.end};
   std::string text = fmt::format(
       "SELECT {} FROM (SELECT *, row_number() OVER (PARTITION BY {} ORDER BY {}) AS quorate_rank FROM "
-      "(SELECT {}{} {}) AS quorate_distinct ({})) AS quorate_distinct WHERE quorate_rank = 1",
+      "(SELECT {}{} {}) AS quorate_distinct ({}){}) AS quorate_distinct WHERE quorate_rank = 1",
       format_renamed_columns(scope.outputs), fmt::join(partition, ", "), fmt::join(ordering, ", "),
       cursor.get_text(items), added_items, cursor.get_text({items.end, block.range.end}),
-      format_lowered_columns(identities.size()));
+      format_lowered_columns(identities.size()), inner_ordering);
   if (ordering_keys.empty()) restart_translation(cursor, {{block.range, text}});
   text += fmt::format(" ORDER BY {}", fmt::join(ordering, ", "));
   restart_translation(cursor, {{{block.range.begin, block.ordering_terms.back().range.end}, text}});

@@ -47,6 +47,7 @@ class GroupingSetLowering {
     for (OrderingTerm& term : ordering) substitute_columns(term.expression);
     substitute_in_subqueries();
     std::vector<std::string> items;
+    items.reserve(scope_.outputs.size());
     for (const OutputColumn& output : scope_.outputs) {
       items.push_back(fmt::format("{} AS {}",
                                   output.item->expression

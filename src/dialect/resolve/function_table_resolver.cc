@@ -29,7 +29,7 @@ void name_scan_columns(ResolvedColumns& columns, size_t value_count, uint32_t to
 ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Scope& scope) {
   const size_t earlier_reference_count = scope.progress.reference_count;
   const size_t earlier_effect_count = call_counts_.effect_count;
-ResolvedColumns columns;
+  ResolvedColumns columns;
   std::vector<std::string> calls;
   bool has_named_columns = false;
   for (Expression& call : table.calls) {
@@ -68,8 +68,8 @@ ResolvedColumns columns;
     std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
     sql = fmt::format("(SELECT {} FROM {} LIMIT -1 OFFSET 0)", fmt::join(names, ", "), sql);
   } else if (call_counts_.effect_count != earlier_effect_count) {
-refuse_effect(table.name_range.begin, "in an item of FROM that refers to an earlier one");
-}
+    refuse_effect(table.name_range.begin, "in an item of FROM that refers to an earlier one");
+  }
   rewriter_.overwrite_range(table.name_range, std::move(sql));
   for (ResolvedColumn& column : columns) column.is_hidden = table.alias.starts_with(kSetAliasPrefix);
   // The alias of a function with one column also stands for that column's value.
@@ -88,9 +88,10 @@ refuse_effect(table.name_range.begin, "in an item of FROM that refers to an earl
 ResolvedColumns Resolver::resolve_lateral_query(TableReference& table, const Scope& scope) {
   const size_t earlier_reference_count = scope.progress.reference_count;
   const size_t earlier_effect_count = call_counts_.effect_count;
-ResolvedColumns columns = resolve_query(*table.query, scope, {.is_table = true});
+  ResolvedColumns columns = resolve_query(*table.query, scope, {.is_table = true});
   if (scope.progress.reference_count == earlier_reference_count) return columns;
-if (call_counts_.effect_count != earlier_effect_count) refuse_effect(table.query->range.begin, "in an item of FROM that refers to an earlier one");
+  if (call_counts_.effect_count != earlier_effect_count)
+    refuse_effect(table.query->range.begin, "in an item of FROM that refers to an earlier one");
   std::vector<std::string> names;
   std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
   const TokenRange range = table.query->range;

@@ -85,10 +85,10 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
       cursor_.throw_unsupported(clause->token_index, "FOR UPDATE or FOR SHARE of a join with an alias");
     const bool is_user_schema = table.schema.empty() || table.schema == "public" || table.schema == "main";
     const bool is_common_table = table.schema.empty() && scope.has_common_table(table.name);
-    const Table* definition =
-        table.query == nullptr && table.arguments.empty() && table.calls.empty() && is_user_schema && !is_common_table
-            ? context_.schema.find_table(table.name)
-            : nullptr;
+    const Table* definition = table.query == nullptr && table.arguments.empty() && table.calls.empty() &&
+                                      is_user_schema && !is_common_table
+                                  ? context_.schema.find_table(table.name)
+                                  : nullptr;
     if (item.is_nullable && (definition != nullptr || table.query != nullptr)) {
       cursor_.throw_error(clause->token_index, sqlstate::kFeatureNotSupported,
                           "FOR UPDATE or FOR SHARE cannot be applied to the nullable side of an outer join");

@@ -177,9 +177,12 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   std::vector<Expression*> distinct_keys;
   distinct_keys.reserve(block.distinct_terms.size());
   for (Expression& term : block.distinct_terms) distinct_keys.push_back(&resolve_key(term, scope));
-  if (!query.locking_clauses.empty() && (!distinct_keys.empty() || !block.grouping_sets.empty() || !scope.progress.set_call_token_indexes.empty()))
-cursor_.throw_unsupported(block.range.begin, "FOR UPDATE or FOR SHARE with DISTINCT ON, grouping sets or a set-returning function in the select list");
-if (!distinct_keys.empty()) lower_distinct_on(scope, distinct_keys, ordering_keys, cursor_);
+  if (!query.locking_clauses.empty() && (!distinct_keys.empty() || !block.grouping_sets.empty() ||
+                                         !scope.progress.set_call_token_indexes.empty()))
+    cursor_.throw_unsupported(block.range.begin,
+                              "FOR UPDATE or FOR SHARE with DISTINCT ON, grouping sets or a set-returning "
+                              "function in the select list");
+  if (!distinct_keys.empty()) lower_distinct_on(scope, distinct_keys, ordering_keys, cursor_);
   clause = Clause::kGroupBy;
   std::vector<Expression*> keys;
   keys.reserve(block.terms.size());

@@ -46,18 +46,21 @@ CopyHeader read_header_option(TokenCursor& cursor) {
 
 // The older syntax has no parentheses around the names.
 CopyColumnSet read_column_set(TokenCursor& cursor) {
-if (cursor.accept_token("*")) return {.has_all = true};
-if (cursor.peek_token().is("(")) return {.names = cursor.read_name_list()};
-CopyColumnSet set;
-do { set.names.push_back(cursor.read_name()); } while (cursor.accept_token(","));
-return set;
+  if (cursor.accept_token("*")) return {.has_all = true};
+  if (cursor.peek_token().is("(")) return {.names = cursor.read_name_list()};
+  CopyColumnSet set;
+  do {
+    set.names.push_back(cursor.read_name());
+  } while (cursor.accept_token(","));
+  return set;
 }
 
 void read_option(TokenCursor& cursor, CopyOptions& options, ExplicitOptions& explicit_options) {
   const uint32_t index = cursor.get_index();
   std::string name = cursor.read_folded_name();
-if (name == "force") name += cursor.accept_sequence({"NOT", "NULL"}) ? "_not_null" : "_" + cursor.read_folded_name();
-const bool is_format = name == "format" || name == "csv" || name == "binary";
+  if (name == "force")
+    name += cursor.accept_sequence({"NOT", "NULL"}) ? "_not_null" : "_" + cursor.read_folded_name();
+  const bool is_format = name == "format" || name == "csv" || name == "binary";
   if (!explicit_options.names.insert(is_format ? "format" : name).second)
     cursor.throw_error(index, sqlstate::kSyntaxError, "conflicting or redundant options");
   if (is_format) {
@@ -81,8 +84,10 @@ const bool is_format = name == "format" || name == "csv" || name == "binary";
     if (encoding != "utf8" && encoding != "utf-8")
       cursor.throw_unsupported(index, "an encoding other than UTF8");
   } else if (name == "force_quote" || name == "force_null" || name == "force_not_null") {
-(name == "force_quote" ? options.forced_quotes : name == "force_null" ? options.forced_nulls : options.forced_values) = read_column_set(cursor);
-} else if (name == "freeze") {
+    (name == "force_quote"  ? options.forced_quotes
+     : name == "force_null" ? options.forced_nulls
+                            : options.forced_values) = read_column_set(cursor);
+  } else if (name == "freeze") {
     cursor.accept_any({"TRUE", "FALSE", "ON", "OFF"});
   } else {
     cursor.throw_unsupported(index, "COPY option " + quote_for_message(name));
@@ -121,12 +126,15 @@ CopyOptions read_options(TokenCursor& cursor, ParsedStatement& statement) {
     if (is_list) cursor.expect_token(")");
   }
   apply_explicit_options(options, explicit_options);
-for (const std::string& name : explicit_options.names) {
-const bool is_for_input = name != "force_quote";
-if (name.starts_with("force_") && (!options.is_csv || is_for_input != (statement.kind == StatementKind::kCopyFrom)))
-throw SqlException(sqlstate::kFeatureNotSupported, fmt::format("COPY {} is available only in CSV mode, with COPY {}", to_upper(name), is_for_input ? "FROM" : "TO"));
-}
-return options;
+  for (const std::string& name : explicit_options.names) {
+    const bool is_for_input = name != "force_quote";
+    if (name.starts_with("force_") &&
+        (!options.is_csv || is_for_input != (statement.kind == StatementKind::kCopyFrom)))
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         fmt::format("COPY {} is available only in CSV mode, with COPY {}", to_upper(name),
+                                     is_for_input ? "FROM" : "TO"));
+  }
+  return options;
 }
 
 std::string read_query(TokenCursor& cursor) {

@@ -1,16 +1,21 @@
 #include "dialect/syntax/lowering.h"
 
 #include <algorithm>
+#include <map>
 
 namespace quorate::sql {
 
 std::string apply_edits(const TokenCursor& cursor, TokenRange range, std::vector<SourceEdit> edits) {
   if (range.is_empty()) return "";
-  std::ranges::stable_sort(
-      edits, {}, [](const SourceEdit& edit) { return std::pair(edit.range.begin, edit.range.end); });
+  // Edits of one range keep their order.
+  std::multimap<std::pair<size_t, size_t>, SourceEdit> sorted_edits;
+  for (SourceEdit& edit : edits) {
+    const std::pair<size_t, size_t> key(edit.range.begin, edit.range.end);
+    sorted_edits.emplace(key, std::move(edit));
+  }
   std::string text;
   const char* copied_end = cursor.get_token(range.begin).text.data();
-  for (const SourceEdit& edit : edits) {
+  for (const auto& [key, edit] : sorted_edits) {
     if (edit.range.begin < range.begin || edit.range.end > range.end) continue;
     if (edit.range.begin > range.begin)
       text.append(copied_end, std::max(copied_end, cursor.get_token(edit.range.begin - 1).text.end()));

@@ -62,7 +62,6 @@ TEST(StatementTest, RefusesWithSqlstate) {
       {"ATTACH 'f' AS d", "0A000"},
       {"VACUUM", "0A000"},
       {"CREATE TEMP TABLE t (a)", "0A000"},
-      {"WITH d AS (DELETE FROM t RETURNING *) SELECT * FROM d", "0A000"},
       {"COPY t FROM 'file'", "0A000"},
       {"COPY (SELECT enqueue('p')) TO STDOUT", "0A000"},
       {"COPY t TO STDOUT (FORMAT binary)", "0A000"},

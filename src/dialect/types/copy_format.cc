@@ -24,9 +24,11 @@ bool is_line_break(char character) {
                            .hint = std::move(hint)});
 }
 
-void append_csv_field(std::string& output, std::string_view field, const CopyOptions& options, bool forces_quotes) { const bool needs_quotes = forces_quotes ||
-      field == options.null_text || field == kEndMarker || field.starts_with(kByteOrderMark) ||
-      std::ranges::any_of(field, [&](char character) {
+void append_csv_field(std::string& output, std::string_view field, const CopyOptions& options,
+                      bool forces_quotes) {
+  const bool needs_quotes =
+      forces_quotes || field == options.null_text || field == kEndMarker ||
+      field.starts_with(kByteOrderMark) || std::ranges::any_of(field, [&](char character) {
         return character == options.delimiter || character == options.quote || is_line_break(character);
       });
   if (!needs_quotes) {
@@ -53,7 +55,10 @@ void append_text_field(std::string& output, std::string_view field, const CopyOp
   }
 }
 
-void append_field(std::string& output, std::string_view field, const CopyOptions& options, bool forces_quotes = false) { if (options.is_csv) { append_csv_field(output, field, options, forces_quotes);
+void append_field(std::string& output, std::string_view field, const CopyOptions& options,
+                  bool forces_quotes = false) {
+  if (options.is_csv) {
+    append_csv_field(output, field, options, forces_quotes);
   } else {
     append_text_field(output, field, options);
   }
@@ -62,16 +67,20 @@ void append_field(std::string& output, std::string_view field, const CopyOptions
 }  // namespace
 
 bool CopyColumnSet::contains(std::string_view name) const {
-return has_all || std::ranges::any_of(names, [&](const std::string& member) { return equals_ignoring_case(member, name); });
+  return has_all || std::ranges::any_of(
+                        names, [&](const std::string& member) { return equals_ignoring_case(member, name); });
 }
 
 void check_forced_columns(const CopyOptions& options, std::span<const Column> columns) {
-for (const CopyColumnSet* set : {&options.forced_quotes, &options.forced_nulls, &options.forced_values}) {
-for (const std::string& name : set->names) {
-if (std::ranges::none_of(columns, [&](const Column& column) { return equals_ignoring_case(column.name, name); }))
-throw SqlException(sqlstate::kInvalidColumnReference, fmt::format("column {} of a FORCE option is not referenced by COPY", quote_for_message(name)));
-}
-}
+  for (const CopyColumnSet* set : {&options.forced_quotes, &options.forced_nulls, &options.forced_values}) {
+    for (const std::string& name : set->names) {
+      if (std::ranges::none_of(columns,
+                               [&](const Column& column) { return equals_ignoring_case(column.name, name); }))
+        throw SqlException(
+            sqlstate::kInvalidColumnReference,
+            fmt::format("column {} of a FORCE option is not referenced by COPY", quote_for_message(name)));
+    }
+  }
 }
 
 CopyReader::CopyReader(std::string_view data, CopyOptions options, std::vector<Column> columns)
@@ -124,7 +133,9 @@ bool CopyReader::read_fields(std::vector<Value>& fields) {
 }
 
 Value CopyReader::read_csv_field(size_t column_index) {
-const auto is_in = [&](const CopyColumnSet& set) { return column_index < columns_.size() && set.contains(columns_[column_index].name); };
+  const auto is_in = [&](const CopyColumnSet& set) {
+    return column_index < columns_.size() && set.contains(columns_[column_index].name);
+  };
   const size_t begin = offset_;
   if (offset_ == data_.size() || data_[offset_] != options_.quote) {
     while (!is_at_field_end()) ++offset_;
@@ -137,7 +148,8 @@ const auto is_in = [&](const CopyColumnSet& set) { return column_index < columns
                              : "a quote is inside an unquoted CSV field",
                          "Quote the whole field, and double each quote inside it.");
     }
-    return field == options_.null_text && !is_in(options_.forced_values) ? Value() : Value(std::string(field));
+    return field == options_.null_text && !is_in(options_.forced_values) ? Value()
+                                                                         : Value(std::string(field));
   }
   std::string field;
   for (++offset_;; ++offset_) {
@@ -156,8 +168,9 @@ const auto is_in = [&](const CopyColumnSet& set) { return column_index < columns
   ++offset_;
   if (!is_at_field_end()) {
     throw_format_error(line_number_, "text follows the closing quote of a CSV field",
-                       "Check the DELIMITER option, and double each quote inside a quoted field."); }
-return field == options_.null_text && is_in(options_.forced_nulls) ? Value() : Value(std::move(field));
+                       "Check the DELIMITER option, and double each quote inside a quoted field.");
+  }
+  return field == options_.null_text && is_in(options_.forced_nulls) ? Value() : Value(std::move(field));
 }
 
 Value CopyReader::read_text_field() {
@@ -249,7 +262,8 @@ void append_copy_row(std::string& output, std::span<const Value> row, std::span<
       continue;
     }
     field.clear();
-    append_text_value(field, row[index], columns[index].type, get_session_time_zone()); append_field(output, field, options, options.forced_quotes.contains(columns[index].name));
+    append_text_value(field, row[index], columns[index].type, get_session_time_zone());
+    append_field(output, field, options, options.forced_quotes.contains(columns[index].name));
   }
   output += '\n';
 }

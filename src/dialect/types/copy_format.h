@@ -16,10 +16,10 @@ enum class CopyHeader { kAbsent, kPresent, kMatch };
 
 // The columns to which a FORCE_ option applies.
 struct CopyColumnSet {
-bool contains(std::string_view name) const;
+  bool contains(std::string_view name) const;
 
-bool has_all = false;
-std::vector<std::string> names;
+  bool has_all = false;
+  std::vector<std::string> names;
 };
 
 struct CopyOptions {
@@ -29,9 +29,9 @@ struct CopyOptions {
   char quote = '"';
   char escape = '"';
   std::string null_text = "\\N";
-CopyColumnSet forced_quotes;  // FORCE_QUOTE: each value but NULL is written in quotes.
-CopyColumnSet forced_nulls;  // FORCE_NULL: `null_text` in quotes is read as NULL too.
-CopyColumnSet forced_values;  // FORCE_NOT_NULL: `null_text` without quotes is read as text.
+  CopyColumnSet forced_quotes;  // FORCE_QUOTE: each value but NULL is written in quotes.
+  CopyColumnSet forced_nulls;   // FORCE_NULL: `null_text` in quotes is read as NULL too.
+  CopyColumnSet forced_values;  // FORCE_NOT_NULL: `null_text` without quotes is read as text.
 };
 
 // Reads the whole input of a COPY FROM. `data` must outlive the reader.

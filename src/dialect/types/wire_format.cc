@@ -22,6 +22,7 @@
 #include "dialect/types/datetime.h"
 #include "dialect/types/decimal.h"
 #include "dialect/types/interval.h"
+#include "dialect/types/interval_style.h"
 #include "dialect/types/record.h"
 
 namespace quorate::sql {
@@ -372,6 +373,8 @@ void append_text_value(std::string& output, const Value& value, Type type, TimeZ
     output += format_float(static_cast<float>(std::get<double>(get_converted_value(value, type))));
   } else if (!is_storage_class_allowed(type, value.index())) {
     append_text_value(output, get_converted_value(value, type), type);
+  } else if (type == Type::kInterval) {
+    append_styled_interval(output, std::get<std::string>(value));
   } else if (type == Type::kRecord) {
     output += format_record_text(std::get<std::string>(value), zone);
   } else if (is_vector_type(type)) {

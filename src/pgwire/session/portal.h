@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "dialect/syntax/statement.h"
+#include "dialect/types/interval_style.h"
 #include "pgwire/protocol/backend_messages.h"
 
 namespace quorate::pgwire {
@@ -43,6 +44,7 @@ struct Portal {
   bool is_query_skipped = false;      // An empty statement has replaced it, and gives `result`.
   uint64_t bind_number = 0;           // See PortalTable::get_bind_count.
   std::string time_zone;  // SettingValues::time_zone at the first Execute, for rendering the rows.
+  sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;  // Likewise.
 
   // The rest changes as replies are rendered.
   std::optional<sql::StatementResult> result;

@@ -146,6 +146,7 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
+  portal.interval_style = context_.settings.get_values().interval_style;
   // A query may write through a view.
   statement.is_read_only.value =
       context_.settings.get_values().is_read_only() || !context_.account.is_confirmed;
@@ -314,6 +315,7 @@ void PortalRunner::run_fetch(Portal& portal) {
   result.tag =
       fmt::format("{} {}", parsed.verb, cursor.fetch_rows(fetch, returns_rows ? &result.values : nullptr));
   portal.time_zone = context_.settings.get_values().time_zone;
+  portal.interval_style = context_.settings.get_values().interval_style;
   portal.estimated_bytes += estimate_bytes(result.values);
 }
 

@@ -155,6 +155,7 @@ void render_execution(Portal& portal, size_t max_row_count, Index commit_index, 
     return append_empty_message(output, EmptyMessage::kEmptyQueryResponse);
   }
   const sql::TimeZoneScope time_zone(portal.time_zone);
+  const sql::IntervalStyleScope interval_style(portal.interval_style);
   if (!is_copy(portal)) return render_rows(portal, max_row_count, output, memory);
   if (parsed.kind == StatementKind::kCopyTo) {
     reserve_output(portal.result->values, output, memory);

@@ -175,9 +175,11 @@ Text apply_extra_float_digits(SettingValues& /*values*/, std::string_view text) 
   return is_any_of(text, {"1", "2", "3"}) ? Text(text) : std::nullopt;
 }
 
-// No result is an interval, and only sql_standard changes the input syntax.
-Text apply_interval_style(SettingValues& /*values*/, std::string_view text) {
-  return is_any_of(text, {"postgres", "postgres_verbose", "iso_8601"}) ? Text(to_lower(text)) : std::nullopt;
+Text apply_interval_style(SettingValues& values, std::string_view text) {
+  if (!is_any_of(text, {"postgres", "iso_8601"})) return std::nullopt;
+  values.interval_style =
+      is_any_of(text, {"postgres"}) ? sql::IntervalStyle::kPostgres : sql::IntervalStyle::kIso8601;
+  return to_lower(text);
 }
 
 // For a setting that drivers send and that has no effect here.
@@ -208,8 +210,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
        fmt::format("{}s", limits::kDefaultIdleInTransactionTimeout.count()), apply_idle_timeout, kDurations},
       {"in_hot_standby", "off", nullptr, "", kReported},
       {"integer_datetimes", "on", nullptr, "", kReported},
-      {"IntervalStyle", "postgres", apply_interval_style, "postgres, postgres_verbose or iso_8601",
-       kReported},
+      {"IntervalStyle", "postgres", apply_interval_style, "postgres or iso_8601", kReported},
       {"is_superuser", "off", nullptr, "", kReported},
       {"jit", "off", apply_any_text},
       {"lock_timeout", "0", apply_lock_timeout, kDurations},

@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/priority.h"
+#include "dialect/types/interval_style.h"
 
 namespace quorate::pgwire {
 
@@ -27,6 +28,7 @@ struct SettingValues {
   std::chrono::milliseconds lock_timeout{0};
   std::chrono::milliseconds tcp_user_timeout{0};
   std::chrono::milliseconds idle_in_transaction_timeout = limits::kDefaultIdleInTransactionTimeout;
+  sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;
   bool is_read_only_by_default = false;
   std::optional<bool> is_transaction_read_only;
   // The text of each setting that has been set, by its name in lower case.

@@ -36,3 +36,4 @@ DELETE FROM expenses USING reports WHERE id = 1;
 
 -- expect: answer
 SELECT 1 AS one, id AS a, id AS b FROM t GROUP BY a, ROLLUP (one, b) ORDER BY 2, 1, 3;
+SELECT array_agg(k) FROM (SELECT DISTINCT ON (j #> '{k}') j #> '{k}' AS k FROM (VALUES ('{}'::jsonb), ('{"k": 2}'), ('{"k": 1}')) AS t (j)) AS s;
