@@ -52,7 +52,9 @@ class TestEnvironment final : public Environment {
   }
 
   size_t get_max_working_memory_bytes() const override { return max_working_memory_bytes; }
+  LockProbe* find_lock_probe() override { return lock_probe; }
 
+  LockProbe* lock_probe = nullptr;
   size_t max_working_memory_bytes = limits::kMaxWorkingMemoryBytes;
   int64_t time_us = 1'776'295'800'250'000;  // 2026-04-15 23:30:00.25 UTC
   RandomSeed seed{};
@@ -205,6 +207,11 @@ class TestDatabase {
   Executor reader;
   std::string user = "admin";
   int64_t pending_job_count = 0;
+  // If set, a command or job takes these page numbers, as on a follower.
+  std::optional<std::vector<storage::PageNumber>> logged_pages;
+  // Of the last command or job.
+  std::vector<storage::PageNumber> last_reserved_pages;
+  uint64_t last_page_hash = 0;
   int64_t used_page_count = 0;
   int64_t written_page_count = 0;
 
@@ -214,7 +221,10 @@ class TestDatabase {
     environment.calls.clear();
     storage::PageTransaction pages(store, store.open_installed_snapshot(),
                                    storage::PageTransaction::Purpose::kInstall, kCacheBytes);
+    if (logged_pages) pages.borrow_pages(*logged_pages, /*may_allocate=*/false);
     Execution execution = function(pages);
+    last_reserved_pages = execution.pages.reserved;
+    last_page_hash = storage::hash_page_changes(execution.pages);
     install_pages(std::exchange(execution.pages, {.changes_schema = execution.pages.changes_schema}));
     for (const auto& [key, value] : execution.records) {
       value ? void(environment.records[key] = *value) : void(environment.records.erase(key));
