@@ -47,6 +47,8 @@ enum class StatementKind {
   kLockTable,  // In ACCESS SHARE mode, which a snapshot already gives.
   kPrepare,    // PrepareDetails: all but arguments
   kExecute,    // PrepareDetails: name, arguments
+  kDeclare,  // CursorDetails
+  kFetch,    // FetchDetails; also MOVE
 };
 
 // A parameter or a literal.
@@ -114,6 +116,22 @@ struct PrepareDetails {
 std::string substitute_parameters(std::string_view text, std::span<const Type> types,
                                   std::span<const std::string> arguments);
 
+struct CursorDetails {
+  std::string name;
+  std::string query;             // A kRead.
+  bool is_held = false;          // WITH HOLD.
+  bool is_forward_only = false;  // NO SCROLL.
+};
+
+struct FetchDetails {
+  // kSequential returns up to `count` rows, and the others the one row that `count` leads to.
+  enum class Direction : uint8_t { kSequential, kAbsolute, kRelative };
+
+  std::string name;
+  Direction direction = Direction::kSequential;
+  int64_t count = 1;  // Negative for backward, or from the end.
+};
+
 struct TransactionDetails {
   std::optional<bool> is_read_only;
 };
@@ -151,7 +169,7 @@ struct ParsedStatement {
   std::optional<Operand> request_id;
   std::optional<Operand> priority;
   std::variant<std::monostate, ProcedureDetails, UserDetails, CopyDetails, NameDetails, TransactionDetails,
-               SettingDetails, SessionFunctionDetails, PrepareDetails>
+               SettingDetails, SessionFunctionDetails, PrepareDetails, CursorDetails, FetchDetails>
       details;
   size_t token_count = 0;
   Locking locking = Locking::kNone;

@@ -150,14 +150,14 @@ void rebuild_table(TransactionContext& context, StoredTable table, const std::st
     if (context.schema.find_table("sqlite_sequence") != nullptr) {
       connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1", {name});
       connection.run_query("UPDATE sqlite_sequence SET name = ?1 WHERE name = ?2",
-                           {table.name, kReplacedTable});
+                           {name, kReplacedTable});
     }
     connection.run_query(fmt::format("DROP TABLE {}", kReplacedTable));
   });
   // The position of a table orders the actions of its foreign keys.
   edit_schema(context, [&] {
     connection.run_query("UPDATE sqlite_schema SET rowid = ?1 WHERE type = 'table' AND name = ?2",
-                         {position[0], table.name});
+                         {position[0], name});
   });
   for (const SchemaObject& object : attachments) connection.run_query(object.sql);
   context.schema.clear();
