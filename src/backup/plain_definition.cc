@@ -214,7 +214,8 @@ std::string restore_plain_types(std::string_view text) {
     const sql::Type type = sql::parse_declared_type(type_name).type;
     const bool is_array = cursor.get_token(index + 2).is("ARRAY");
     if (type == sql::Type::kUnknown) continue;
-    definition.append(text.begin(), type_name.begin()).append(sql::is_float_type(type) && !is_array ? "REAL" : "TEXT");
+    definition.append(text.begin(), type_name.begin())
+        .append(sql::is_float_type(type) && !is_array ? "REAL" : "TEXT");
     text = {type_name.end(), text.end()};
   }
   return definition.append(text);

@@ -256,7 +256,8 @@ StoredTable parse_stored_table(std::string_view sql) {
   TokenCursor cursor(sql);
   while (!cursor.accept_token("(")) cursor.read_token();
   StoredTable table{.name = fold_identifier(cursor.get_token(cursor.get_index() - 2))};
-  if (const Token& name = cursor.get_token(cursor.get_index() - 2); name.kind == TokenKind::kWord) table.unquoted_name = name.text;
+  if (const Token& name = cursor.get_token(cursor.get_index() - 2); name.kind == TokenKind::kWord)
+    table.unquoted_name = name.text;
   do {
     if (cursor.peek_token().is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
       while (read_constraint(cursor, table, nullptr)) {
@@ -286,9 +287,12 @@ std::string format_stored_table(const StoredTable& table) {
     items.push_back(fmt::format("CONSTRAINT {} {}{}", quote_identifier(constraint.name), constraint.sql,
                                 constraint.format_timing()));
   }
-  return fmt::format("CREATE TABLE {} ({}){}{}{}", to_lower(table.unquoted_name) == table.name && !table.name.empty() ? table.unquoted_name : quote_identifier(table.name), fmt::join(items, ", "),
-                     table.has_rowid ? "" : " WITHOUT ROWID", !table.has_rowid && table.is_strict ? "," : "",
-                     table.is_strict ? " STRICT" : "");
+  return fmt::format("CREATE TABLE {} ({}){}{}{}",
+                     to_lower(table.unquoted_name) == table.name && !table.name.empty()
+                         ? table.unquoted_name
+                         : quote_identifier(table.name),
+                     fmt::join(items, ", "), table.has_rowid ? "" : " WITHOUT ROWID",
+                     !table.has_rowid && table.is_strict ? "," : "", table.is_strict ? " STRICT" : "");
 }
 
 void name_constraints(StoredTable& table, std::string_view table_name,

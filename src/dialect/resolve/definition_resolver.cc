@@ -98,7 +98,8 @@ void Resolver::translate_create_index() {
   cursor_.expect_end();
   if (name.name_range.is_empty()) {
     for (size_t index = 0; index < expressions.size(); ++index)
-      column_names.insert(column_names.begin() + static_cast<ptrdiff_t>(index), get_column_name(expressions[index], scope));
+      column_names.insert(column_names.begin() + static_cast<ptrdiff_t>(index),
+                          get_column_name(expressions[index], scope));
     context_.created_name = generate_index_name(table.name, std::move(column_names));
     rewriter_.replace_token(on_index, quote_identifier(context_.created_name) + " ON");
   } else if (has_current_rules()) {
@@ -150,7 +151,8 @@ std::vector<std::string> Resolver::erase_index_options(const Source& table) {
 std::string Resolver::generate_index_name(const std::string& table, std::vector<std::string> names) {
   for (auto name = names.begin(); name != names.end(); ++name) {
     const std::string stem = *name = name->starts_with('?') ? "expr" : *name;
-    for (int number = 1; std::find(names.begin(), name, *name) != name; ++number) *name = stem + std::to_string(number);
+    for (int number = 1; std::find(names.begin(), name, *name) != name; ++number)
+      *name = stem + std::to_string(number);
   }
   return generate_relation_name(context_.schema,
                                 context_.schema.find_catalog_entry({ObjectKind::kTable}, table)

@@ -274,8 +274,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "GRANT",
-                    "REVOKE", "DO", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "GRANT", "REVOKE", "DO", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();

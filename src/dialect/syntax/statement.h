@@ -47,8 +47,8 @@ enum class StatementKind {
   kLockTable,  // In ACCESS SHARE mode, which a snapshot already gives.
   kPrepare,    // PrepareDetails: all but arguments
   kExecute,    // PrepareDetails: name, arguments
-  kDeclare,  // CursorDetails
-  kFetch,    // FetchDetails; also MOVE
+  kDeclare,    // CursorDetails
+  kFetch,      // FetchDetails; also MOVE
 };
 
 // A parameter or a literal.

@@ -149,8 +149,7 @@ void rebuild_table(TransactionContext& context, StoredTable table, const std::st
     copy_rows(context, table, column, expression);
     if (context.schema.find_table("sqlite_sequence") != nullptr) {
       connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1", {name});
-      connection.run_query("UPDATE sqlite_sequence SET name = ?1 WHERE name = ?2",
-                           {name, kReplacedTable});
+      connection.run_query("UPDATE sqlite_sequence SET name = ?1 WHERE name = ?2", {name, kReplacedTable});
     }
     connection.run_query(fmt::format("DROP TABLE {}", kReplacedTable));
   });
