@@ -14,7 +14,7 @@ from support.sql import expect_sqlstate
 SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + """
     CREATE TYPE mood AS ENUM ('sad', 'happy');
     CREATE SCHEMA audit;
-    CREATE TABLE audit.events (id SERIAL PRIMARY KEY, user_id BIGINT REFERENCES users, mood mood DEFAULT 'sad',
+    CREATE TABLE audit.events (id SERIAL PRIMARY KEY, user_id INT8 REFERENCES users, mood mood DEFAULT 'sad',
                                tags TEXT[], number INT GENERATED ALWAYS AS IDENTITY, "Due" INTERVAL);
     INSERT INTO audit.events (user_id, tags, "Due") VALUES (1, '{a,b}', '1 day'), (2, NULL, NULL);
     COMMENT ON COLUMN users.email IS 'It''s unique';
