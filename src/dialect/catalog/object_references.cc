@@ -48,6 +48,12 @@ std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName
     consume_prefix(text, "pg_catalog.");
     if (name.name == "name") return kNameTypeOid;
     if (const Type type = parse_written_type(text).type; type != Type::kUnknown) return get_type_oid(type);
+    for (const TypeProperties& properties : get_type_properties()) {
+      for (const Type type : {properties.type, properties.array_type}) {
+        if (type != Type::kUnknown && get_internal_type_name(catalog, type) == name.name)
+          return get_type_oid(type);
+      }
+    }
   }
   for (const CatalogEnum& type : catalog.get_enums()) {
     if (equals_ignoring_case(type.entry.name, get_stored_name(name))) return type.entry.oid;
@@ -60,6 +66,11 @@ std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName
 std::optional<int64_t> find_object_oid(const CatalogContext& context, Type type, const std::string& text) {
   if (uint32_t oid = 0; text == "-" || parse_number(text, oid)) return oid;
   TokenCursor cursor(text);
+  if (cursor.peek_token(3).is(".") && cursor.peek_token(1).is(".")) {
+    if (cursor.read_name() != context.get_database_name())
+      throw SqlException(sqlstate::kFeatureNotSupported, "a reference to another database is not supported");
+    cursor.read_token();
+  }
   const QualifiedName name = read_qualified_name(cursor);
   if (type == Type::kRegType) return find_type_oid(context.catalog, name, text);
   if (type != Type::kRegProcedure && !cursor.is_at_end())

@@ -12,4 +12,5 @@ SELECT 'int4'::regtype, 'varchar'::regtype::oid, 23::regtype::text, to_regtype('
 ALTER TABLE w DROP i; ALTER TABLE w ADD x SERIAL; SELECT attname::text, attnum FROM pg_attribute WHERE attrelid = 'w'::regclass AND attnum > 0 AND NOT attisdropped; SELECT column_default::text FROM information_schema.columns WHERE table_name = 'w' AND column_name = 'x';
 SELECT table_name::text FROM information_schema.tables WHERE (table_schema = $1::text AND table_name = 't') OR (table_schema = $2::text AND table_name = 'w') \bind public public;
 SELECT (e).x::int, n::int FROM (SELECT information_schema._pg_expandarray(indkey) AS e, (information_schema._pg_expandarray(indkey)).n FROM pg_index WHERE indrelid = 'reports'::regclass) keys;
+SELECT (current_database() || '.public.users')::regclass, '"pg_catalog"."_text"'::regtype;
 SELECT current_setting('TimeZone'), current_setting('app.missing', true), pg_backend_pid() > 0;
