@@ -163,7 +163,7 @@ void add_settings(const CatalogContext& context, SystemRows& rows) {
 
 }  // namespace
 
-RowSources list_database_row_sources() {
+SystemRowSources list_database_row_sources() {
   return {{"pg_namespace", add_schemas},  {"pg_type", add_types},
           {"pg_enum", add_enum_labels},   {"pg_collation", add_collations},
           {"pg_proc", add_procedures},    {"pg_language", add_languages},

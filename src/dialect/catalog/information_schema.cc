@@ -206,7 +206,7 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
 
 }  // namespace
 
-RowSources list_information_schema_row_sources() {
+SystemRowSources list_information_schema_row_sources() {
   return {{"information_schema.schemata", add_schemata},
           {"information_schema.tables", add_tables},
           {"information_schema.views", add_views},

@@ -399,7 +399,7 @@ void add_operator_classes(const CatalogContext& /*context*/, SystemRows& rows) {
 
 }  // namespace
 
-RowSources list_relation_row_sources() {
+SystemRowSources list_relation_row_sources() {
   return {{"pg_class", add_classes},
           {"pg_attribute", add_attributes},
           {"pg_attrdef", add_defaults},

@@ -21,8 +21,8 @@ Type find_internal_type(std::string_view name) {
 }
 
 std::vector<SystemTable> make_system_tables() {
-  absl::flat_hash_map<std::string_view, RowSource> sources;
-  for (const RowSources& part :
+  absl::flat_hash_map<std::string_view, SystemRowSource> sources;
+  for (const SystemRowSources& part :
        {list_relation_row_sources(), list_database_row_sources(), list_information_schema_row_sources()})
     sources.insert(part.begin(), part.end());
   std::vector<SystemTable> tables;

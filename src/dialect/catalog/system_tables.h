@@ -36,13 +36,13 @@ struct SystemTableDeclaration {
 std::span<const SystemTableDeclaration> get_system_table_declarations();
 
 class SystemRows;
-using RowSource = void (*)(const CatalogContext& context, SystemRows& rows);
+using SystemRowSource = void (*)(const CatalogContext& context, SystemRows& rows);
 
 struct SystemTable {
   std::string_view name;
   int64_t oid = 0;
   Table table;                   // Its last column is the hidden tableoid.
-  RowSource add_rows = nullptr;  // Null for a feature that Quorate lacks, such as pg_inherits.
+  SystemRowSource add_rows = nullptr;  // Null for a feature that Quorate lacks, such as pg_inherits.
 };
 
 std::span<const SystemTable> get_system_tables();
@@ -85,10 +85,10 @@ class SystemRows {
 };
 
 // The parts of get_system_tables, by SystemTable::name.
-using RowSources = std::vector<std::pair<std::string_view, RowSource>>;
-RowSources list_relation_row_sources();
-RowSources list_database_row_sources();
-RowSources list_information_schema_row_sources();
+using SystemRowSources = std::vector<std::pair<std::string_view, SystemRowSource>>;
+SystemRowSources list_relation_row_sources();
+SystemRowSources list_database_row_sources();
+SystemRowSources list_information_schema_row_sources();
 
 // NULL for the empty text.
 inline Value make_optional_text(const std::string& text) {
