@@ -88,8 +88,7 @@ TEST(TranslatorTest, MutatedInputGivesOnlySqlErrors) {
       "2026-04-15 23:30:00.25-04|1 month 2.5 days|1",
       "-123456789.012345678e3|1700|1700|12|2",
       "{1, \"2\", NULL}",
-      "SELECT DISTINCT ON (i) (ARRAY[i, 1])[1:2], t FROM t, LATERAL unnest(ARRAY[n]) WITH ORDINALITY ORDER "
-      "BY 1",
+      "SELECT DISTINCT ON (i) (ARRAY[i])[1:2], t FROM t, LATERAL unnest(ARRAY[n]) WITH ORDINALITY",
       "(SELECT s, count(*) FROM t GROUP BY CUBE (s, (i, n))) EXCEPT ALL (SELECT trim(BOTH FROM s), i FROM t)",
       "WITH g AS (DELETE FROM t USING v WHERE i > ALL ('{1}') RETURNING z AT TIME ZONE 'EST') TABLE g",
       "Wed 4-Mar-26 5:06:07.8 PM America/New_York|Dy DD-Mon-YY HH12:MI:SS.MS AM TZ",

@@ -54,9 +54,9 @@ Number read_number(Value& value, Type type) {
   std::string_view digits = strip_whitespace(text);
   if (!digits.starts_with("+-")) consume_prefix(digits, "+");
   std::optional<std::string> decimal_digits;
-  if (std::is_integral_v<Number> && digits.find_first_of("_xXoObB") != std::string_view::npos &&
-      (decimal_digits = convert_to_decimal_digits(digits)))
-    digits = *decimal_digits;
+  if (std::is_integral_v<Number> && digits.find_first_of("_xXoObB") != std::string_view::npos)
+    decimal_digits = convert_to_decimal_digits(digits);
+  if (decimal_digits) digits = *decimal_digits;
   Number number = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
   if (error == std::errc::invalid_argument || end != digits.end()) throw_invalid_input(text, type);
