@@ -41,7 +41,7 @@ using SystemRowSource = void (*)(const CatalogContext& context, SystemRows& rows
 struct SystemTable {
   std::string_view name;
   int64_t oid = 0;
-  Table table;                   // Its last column is the hidden tableoid.
+  Table table;                         // Its last column is the hidden tableoid.
   SystemRowSource add_rows = nullptr;  // Null for a feature that Quorate lacks, such as pg_inherits.
 };
 
