@@ -12,6 +12,9 @@ from support.postgres import PROGRAM_DIRECTORY, create_database
 from support.sql import expect_sqlstate
 
 SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + """
+    DROP VIEW report_totals;
+    CREATE VIEW user_costs AS SELECT user_id, sum(cents) AS cents FROM expenses GROUP BY user_id;
+    CREATE VIEW report_totals AS SELECT email, cents FROM user_costs JOIN users ON id = user_id;
     CREATE TYPE mood AS ENUM ('sad', 'happy');
     CREATE SCHEMA audit;
     CREATE TABLE audit.events (id SERIAL PRIMARY KEY, user_id INT8 REFERENCES users, mood mood DEFAULT 'sad',
