@@ -63,3 +63,10 @@ Two more patterns were added to that rule:
 - A first query whose condition tests a column that it assigns, as in `SET state = 'paid' WHERE state = 'new'`. Without a lock, every worker saw one row updated, and all but one failed at `COMMIT`. A hot conditional
   decrement now runs once for each round trip, as in PostgreSQL; before, it had no such bound, and failed only at zero.
 - An increment that a later statement reads back. The lock is taken at that read, which costs a round trip. pgbench does this in every transaction, so a connection remembers the table, and its next block locks at its first query.
+
+## Mistakes in the first version
+
+- **A statement could run for ever.** Each repetition opened a new snapshot and drew new random values, so a random advisory key needed another lock each time. By reading, so could the newest row of a fast-growing table; a test did not show that.
+  Repetitions now keep their seed and time, and their snapshot unless a holder has written since. From its second request on, `SKIP LOCKED` may skip rows that have arrived meanwhile.
+- **A waiter missed what the holder of an advisory lock had written on another connection,** as Flyway does. Every release of an advisory lock now counts as a write.
+- **`SKIP LOCKED` replayed a block that had written,** so a loop of them took 1.5, 2.7 and 4.4 ms a row in its first, second and third 200 rows. A query that has not written runs again in place.

@@ -439,7 +439,8 @@ StatementResult Session::replay_local(const std::string& user, const Statement& 
 }
 
 StatementResult Session::execute_local(const std::string& user, Statement& statement) {
-  Expectation& expectation = statement.expectation.emplace();
+  Expectation& expectation = statement.expectation ? *statement.expectation : statement.expectation.emplace();
+  expectation = {expectation.time_us, expectation.random_seed};
   begin_local_statement(user, statement);
   context_.inputs.record_statement(expectation);
   const absl::Cleanup end_statement = [&] { context_.inputs.end_statement(); };

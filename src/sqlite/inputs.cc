@@ -29,6 +29,8 @@ void Inputs::reset(Environment* environment) {
 
 void Inputs::record_statement(Expectation& expectation) {
   recording_ = &expectation;
+  if (!time_us_) time_us_ = expectation.time_us;
+  if (expectation.random_seed) statement_generator_.emplace(*expectation.random_seed);
 }
 
 void Inputs::replay_statement(const Expectation& expectation) {

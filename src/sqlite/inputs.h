@@ -18,7 +18,7 @@ class Inputs {
   void reset(Environment* environment);
 
   // Each lasts until end_statement. The first stores what the statement consumes in `expectation`, and
-  // the second serves it from there.
+  // the second serves it from there. The first reuses a time and a random seed that are already there.
   void record_statement(Expectation& expectation);
   void replay_statement(const Expectation& expectation);
   void end_statement();

@@ -2,13 +2,14 @@
 
 import contextlib
 import itertools
+import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from support.sql import expect_sqlstate
+from support.sql import expect_sqlstate, make_series, receive_outcomes, send_commands
 from support.waiting import wait_until
 
 MODES = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
@@ -206,6 +207,60 @@ def test_workers_claim_each_row_once_while_rows_arrive(cluster, connection, pool
         new_rows = ", ".join(f"({first_id + offset}, 'new')" for offset in range(5))
         connection.execute(f"INSERT INTO {table} VALUES {new_rows}")
     assert sorted(itertools.chain(*(worker.result() for worker in workers))) == [(i,) for i in range(100)]
+
+
+def test_lock_with_a_random_key_ends(connection, other):
+    connection.execute("SET statement_timeout = '5s'")
+    query = "SELECT n, pg_advisory_lock(n) FROM (SELECT (random() * 1e15)::bigint AS n) AS drawn"
+    assert not fetch_value(other, "SELECT pg_try_advisory_lock(%s)", [fetch_value(connection, query)])
+
+
+@pytest.mark.parametrize("policy", ["", "SKIP LOCKED"])
+def test_random_choice_locks_only_its_row(connection, other, table, policy):
+    connection.execute(f"INSERT INTO {table} (id) {make_series(300)}")
+    connection.execute("SET statement_timeout = '10s'")
+    for _ in range(3):
+        with connection.transaction():
+            query = f"SELECT id FROM {table} ORDER BY random() LIMIT 1 FOR UPDATE {policy}"
+            locked_id = fetch_value(connection, query)
+            count = f"SELECT count(*) FROM pg_locks WHERE table_name = '{table}'"
+            wait_until(lambda: fetch_value(other, count) == 1, "one row is locked")
+            with expect_sqlstate("55P03"):
+                other.execute(f"SELECT 1 FROM {table} WHERE id = {locked_id} FOR UPDATE NOWAIT")
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT id FROM {0} ORDER BY id DESC LIMIT 1 FOR UPDATE",
+    "DELETE FROM {0} WHERE id = (SELECT id FROM {0} ORDER BY id DESC LIMIT 1 FOR UPDATE SKIP LOCKED)"])
+def test_lock_of_the_newest_row_ends_while_rows_arrive(connection, other, pool, rows, statement):
+    is_stopping = threading.Event()
+
+    def insert_rows():
+        for first_id in itertools.count(4, 50):
+            if is_stopping.is_set():
+                return
+            send_commands(other, [f"INSERT INTO {rows} (id) VALUES ({first_id + i})" for i in range(50)])
+            receive_outcomes(other, 50)
+
+    inserter = pool.submit(insert_rows)
+    try:
+        connection.execute("SET statement_timeout = '10s'")
+        for _ in range(5):
+            assert connection.execute(statement.format(rows)).rowcount == 1
+    finally:
+        is_stopping.set()
+    inserter.result()
+
+
+def test_waiter_reads_the_writes_of_a_second_connection(cluster, connection, other, pool, rows, key):
+    other.execute(f"SELECT pg_advisory_lock({key})")
+    connection.execute("BEGIN; SELECT 1")
+    waiter = pool.submit(connection.execute, f"SELECT pg_advisory_xact_lock({key})")
+    wait_for_waiters(cluster, 1)
+    cluster.nodes[0].query(f"DELETE FROM {rows}")
+    other.close()
+    waiter.result()
+    assert fetch_value(connection, f"SELECT count(*) FROM {rows}") == 0
 
 
 def test_command_skips_a_locked_row_and_records_its_result(connection, other, rows):

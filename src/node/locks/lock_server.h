@@ -21,7 +21,8 @@ class LockServer {
     std::function<bool(NodeId)> is_reachable;
   };
 
-  explicit LockServer(Host host) : host_(std::move(host)), table_(host_.get_installed_index()) {}
+  // The holders of earlier terms wrote at or below `first_index`.
+  LockServer(Host host, Index first_index) : host_(std::move(host)), table_(first_index) {}
 
   void receive_requests(NodeId node, LockRequests requests, TimePoint now);
   // Returns a token, which the caller keeps until the write has its log entry. Returns null if the write must

@@ -34,16 +34,19 @@ void LockTable::release(LockOwner owner_id, const ReleaseLocks& request, Index i
   const auto found = owners_.find(owner_id);
   if (found == owners_.end()) return;
   Owner& owner = found->second;
-  if (!request.has_written) index = Index();
+  // An advisory lock often guards the writes of another connection, as in migration tools.
+  const auto get_index = [&](const Slot& slot) {
+    return request.has_written || slot.first.kind != sql::LockKind::kRow ? index : Index();
+  };
   if (owner.request) serve_waiters(end_wait(owner), now);
   if (request.releases_all) {
     for (Slot* slot : std::vector(owner.held.begin(), owner.held.end()))
-      remove_holder(owner, *slot, std::nullopt, index, now);
+      remove_holder(owner, *slot, std::nullopt, get_index(*slot), now);
   }
   for (const sql::Lock& lock : request.locks) {
     const auto slot = entries_.find(lock.key);
     if (slot != entries_.end() && owner.held.contains(&*slot))
-      remove_holder(owner, *slot, lock.mode, index, now);
+      remove_holder(owner, *slot, lock.mode, get_index(*slot), now);
   }
   if (owner.request) {
     finish_request(owner, LockStatus::kCancelled);

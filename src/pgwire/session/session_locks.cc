@@ -65,13 +65,14 @@ void SessionLocks::check_lease() {
   if (has_lost_transaction_locks_) throw SqlException(node::make_lost_lock_error());
 }
 
-std::shared_ptr<sql::LockProbe> SessionLocks::make_probe(bool locks_changed_rows, size_t candidate_count) {
+std::shared_ptr<sql::LockProbe> SessionLocks::make_probe(sql::LockProbe::Options options) {
   if (!held_) {
     held_ = std::make_shared<sql::HeldLocks>();
     refused_ = std::make_shared<sql::LockSet>();
   }
-  return std::make_shared<sql::LockProbe>(
-      sql::LockProbe::Options{held_, refused_, locks_changed_rows, candidate_count});
+  options.held = held_;
+  options.refused = refused_;
+  return std::make_shared<sql::LockProbe>(std::move(options));
 }
 
 std::optional<node::AcquireLocks> SessionLocks::find_missing_locks(const sql::LockProbe& probe) const {
@@ -210,6 +211,7 @@ Task<> SessionLocks::confirm_release(std::vector<Lock> locks, node::SnapshotRequ
   const OutcomeSlot outcome =
       submit(node::ReleaseLocks{.locks = std::move(locks), .has_written = has_written_}, barrier.interrupt);
   drop_unused_lease();
+  barrier.is_linearizable = true;
   co_await client_.wait_for_snapshot(std::move(barrier));
   while (!*outcome) co_await event_.wait();
   if ((*outcome)->error) throw SqlException(std::move(*(*outcome)->error));

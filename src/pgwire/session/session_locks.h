@@ -22,7 +22,7 @@ class SessionLocks {
   void check_lease();
 
   // The steps of one statement, which starts with no refused lock and ends with release_statement_locks.
-  std::shared_ptr<sql::LockProbe> make_probe(bool locks_changed_rows, size_t candidate_count = 0);
+  std::shared_ptr<sql::LockProbe> make_probe(sql::LockProbe::Options options);  // Sets `held` and `refused`.
   // The next locks that the execution of `probe` has assumed, and that are neither held nor refused.
   std::optional<node::AcquireLocks> find_missing_locks(const sql::LockProbe& probe) const;
   void start_acquisition(node::AcquireLocks request, node::Interrupt interrupt);

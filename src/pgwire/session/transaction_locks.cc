@@ -13,6 +13,7 @@ using sql::StatementKind;
 // The rows that SKIP LOCKED first offers to the master beyond those that it needs. Each further attempt
 // doubles it.
 constexpr size_t kExtraCandidateCount = 32;
+constexpr size_t kMaxCandidateDoublingCount = 9;
 
 // A block keeps no more of them.
 constexpr size_t kMaxUpdatedRowCount = 64;
@@ -119,7 +120,7 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
       if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows &&
           !entry->is_explicit) {
         const std::shared_ptr<sql::LockProbe> probe = single.lock_probe =
-            context_.locks.make_probe(/*locks_changed_rows=*/true);
+            context_.locks.make_probe({.locks_changed_rows = true});
         part = co_await run_attempt(std::move(single), request);
         list_updated_rows(*probe);
       } else if (entry != nullptr && !entry->reads_activity) {
@@ -157,8 +158,8 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
       is_first && request.is_linearizable && (locking.is_explicit || locking.locks_changed_rows);
   const node::SnapshotRequest barrier = request;
   request.is_linearizable &= !needs_read_index;
-  const auto make_probe = [&] {
-    std::shared_ptr<sql::LockProbe> probe = locks.make_probe(locking.locks_changed_rows);
+  const auto make_probe = [&](bool skips_unknown_rows = false) {
+    std::shared_ptr<sql::LockProbe> probe = locks.make_probe({.locks_changed_rows = locking.locks_changed_rows, .skips_unknown_rows = skips_unknown_rows});
     for (const sql::Lock& lock : locking.read_back_locks) probe->lock_changed_row(lock);
     return probe;
   };
@@ -171,15 +172,17 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   LocalRunResult result = co_await run_attempt(run, request);
   request.is_linearizable = false;
 
-  for (size_t extra_count = kExtraCandidateCount;;
-       extra_count = std::min(extra_count * 2, sql::kMaxConnectionLockCount / 8)) {
+  for (size_t round = 0;; ++round) {
     locks.check_lease();
     std::optional<node::AcquireLocks> missing = locks.find_missing_locks(*run.lock_probe);
     if (!missing && !needs_read_index) break;
-    bool must_repeat = missing && missing->wait == sql::LockWait::kSkip;
-    if (must_repeat) {
+    const size_t skip_call_count = run.lock_probe->count_calls(sql::LockWait::kSkip);
+    const bool skips_rows = missing && missing->wait == sql::LockWait::kSkip;
+    bool must_repeat = skips_rows;
+    if (skips_rows) {
       const auto row_count = static_cast<uint32_t>(missing->locks.size() / missing->group_size);
-      run.lock_probe = locks.make_probe(/*locks_changed_rows=*/false, row_count + extra_count);
+      const size_t extra_count = kExtraCandidateCount << std::min(round, kMaxCandidateDoublingCount);
+      run.lock_probe = locks.make_probe({.candidate_count = row_count + extra_count});
       result = co_await repeat_statement(run, locking, request, result, earlier);
       std::optional<node::AcquireLocks> candidates = locks.find_missing_locks(*run.lock_probe);
       if (candidates && candidates->wait == sql::LockWait::kSkip) missing = std::move(candidates);
@@ -190,8 +193,9 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
     if (missing) {
       missing->timeout_ms = locking.timeout.count();
       locks.start_acquisition(std::move(*missing), request.interrupt);
-      // A queue of first statements holds no snapshots.
-      if (is_first && state_.savepoints.empty()) state_.local.reset();
+      // A queue of first statements holds no snapshots. But with a new one in each round, a statement could meet
+      // new rows for ever.
+      if (round == 0 && is_first && state_.savepoints.empty()) state_.local.reset();
     }
     if (std::exchange(needs_read_index, false)) {
       const Index read_index = co_await context_.client.wait_for_snapshot(barrier);
@@ -203,6 +207,12 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
       must_repeat |= !acquisition.has_all_locks && !is_optional;
     }
     if (!must_repeat && state_.local && request.min_commit_index <= state_.snapshot_index) continue;
+    // The first round's candidates may be stale. Rows that arrive after that are concurrent, and may be skipped.
+    if (skips_rows && round != 0) {
+      run.lock_probe = make_probe(/*skips_unknown_rows=*/true);
+      result = co_await repeat_statement(run, locking, request, result, earlier);
+      if (run.lock_probe->count_calls(sql::LockWait::kSkip) >= skip_call_count) continue;
+    }
     std::shared_ptr<sql::LockProbe> earlier_probe = std::exchange(run.lock_probe, make_probe());
     try {
       result = co_await repeat_statement(run, locking, request, result, earlier);
@@ -246,7 +256,10 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
     replay.is_replay = true;
     co_await replace_snapshot(std::move(replay), request);
   }
-  co_return co_await run_on_snapshot(run, std::move(request));
+  // With other random values or another time, it could select other rows each time.
+  LocalRun repetition = run;
+  if (!previous.executed_statements.empty()) repetition.statements[0].expectation = previous.executed_statements[0].expectation;
+  co_return co_await run_on_snapshot(std::move(repetition), std::move(request));
 }
 
 // The master runs the deferred statements and returns their results, as for any command. So they get no

@@ -27,9 +27,10 @@ bool LockProbe::is_known(const Lock& lock) const {
 }
 
 bool LockProbe::lock_row(std::span<const Lock> locks, LockWait wait) {
-  if (wait == LockWait::kSkip &&
-      std::ranges::any_of(locks, [&](const Lock& lock) { return options_.refused->contains(lock); }))
-    return false;
+  const auto must_skip = [&](const Lock& lock) {
+    return options_.refused->contains(lock) || (options_.skips_unknown_rows && !is_known(lock));
+  };
+  if (wait == LockWait::kSkip && std::ranges::any_of(locks, must_skip)) return false;
   bool is_candidate = false;
   if (options_.candidate_count != 0) {
     // The remaining rows let a LIMIT end the execution.

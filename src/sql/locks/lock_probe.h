@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <vector>
@@ -45,6 +46,7 @@ class LockProbe {
     bool locks_changed_rows = false;
     // If it is not 0, the execution only lists this many unknown rows of SKIP LOCKED, by skipping them.
     size_t candidate_count = 0;
+    bool skips_unknown_rows = false;  // SKIP LOCKED returns only rows that are held.
   };
 
   explicit LockProbe(Options options) : options_(std::move(options)) {}
@@ -61,6 +63,7 @@ class LockProbe {
 
   // In the order of the execution.
   const std::vector<Call>& get_calls() const { return calls_; }
+  size_t count_calls(LockWait wait) const { return std::ranges::count(calls_, wait, &Call::wait); }
   bool is_known(const Lock& lock) const;
   // Afterwards only get_calls may be called.
   void drop_knowledge() { options_ = {}; }
