@@ -59,7 +59,8 @@ class LockLeaseTest : public testing::Test {
                             if (get_node(id).is_connected) get_node(id).client.receive_replies(replies);
                           },
                       .get_installed_index = [this] { return installed_index_; },
-                      .is_reachable = [this](NodeId id) { return get_node(id).is_connected; }}, installed_index_};
+                      .is_reachable = [this](NodeId id) { return get_node(id).is_connected; }},
+                     installed_index_};
 };
 
 TEST_F(LockLeaseTest, CommitReleasesItsLocksOnceItHasItsEntry) {

@@ -159,7 +159,8 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   const node::SnapshotRequest barrier = request;
   request.is_linearizable &= !needs_read_index;
   const auto make_probe = [&](bool skips_unknown_rows = false) {
-    std::shared_ptr<sql::LockProbe> probe = locks.make_probe({.locks_changed_rows = locking.locks_changed_rows, .skips_unknown_rows = skips_unknown_rows});
+    std::shared_ptr<sql::LockProbe> probe = locks.make_probe(
+        {.locks_changed_rows = locking.locks_changed_rows, .skips_unknown_rows = skips_unknown_rows});
     for (const sql::Lock& lock : locking.read_back_locks) probe->lock_changed_row(lock);
     return probe;
   };
@@ -193,8 +194,8 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
     if (missing) {
       missing->timeout_ms = locking.timeout.count();
       locks.start_acquisition(std::move(*missing), request.interrupt);
-      // A queue of first statements holds no snapshots. But with a new one in each round, a statement could meet
-      // new rows for ever.
+      // A queue of first statements holds no snapshots. But with a new one in each round, a statement could
+      // meet new rows for ever.
       if (round == 0 && is_first && state_.savepoints.empty()) state_.local.reset();
     }
     if (std::exchange(needs_read_index, false)) {
@@ -207,7 +208,8 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
       must_repeat |= !acquisition.has_all_locks && !is_optional;
     }
     if (!must_repeat && state_.local && request.min_commit_index <= state_.snapshot_index) continue;
-    // The first round's candidates may be stale. Rows that arrive after that are concurrent, and may be skipped.
+    // The first round's candidates may be stale. Rows that arrive after that are concurrent, and may be
+    // skipped.
     if (skips_rows && round != 0) {
       run.lock_probe = make_probe(/*skips_unknown_rows=*/true);
       result = co_await repeat_statement(run, locking, request, result, earlier);
@@ -258,7 +260,8 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
   }
   // With other random values or another time, it could select other rows each time.
   LocalRun repetition = run;
-  if (!previous.executed_statements.empty()) repetition.statements[0].expectation = previous.executed_statements[0].expectation;
+  if (!previous.executed_statements.empty())
+    repetition.statements[0].expectation = previous.executed_statements[0].expectation;
   co_return co_await run_on_snapshot(std::move(repetition), std::move(request));
 }
 
