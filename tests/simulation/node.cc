@@ -56,11 +56,14 @@ Node::Node(Environment& environment, NodeConfig config)
       disk_(std::make_unique<SimulatedFileSystem>(scheduler_.draw_bits())) {
   environment.nodes[id_] = this;
   environment.checker.add_node(*this);
-  environment.network.add_node(id_, config_.site, [this](NodeId from, EncodedMessage message) {
-    run_input([from, message = std::move(message)](Core& core) {
-      core.step(from, consensus::decode_message(message.bytes, message.attachments));
-    });
-  });
+  environment.network.add_node(
+      id_, config_.site,
+      [this](NodeId from, EncodedMessage message) {
+        run_input([from, message = std::move(message)](Core& core) {
+          core.step(from, consensus::decode_message(message.bytes, message.attachments));
+        });
+      },
+      [this](NodeId to) { run_input([to](Core& core) { core.on_transfer_progress(to); }); });
 }
 
 Node::~Node() = default;
@@ -338,7 +341,7 @@ void Node::run_action(const consensus::Commit& action) {
     const Batch& batch = *process_->find_batch_after(process_->committed.index);
     QUORATE_CHECK(batch.last_index <= action.index);
     if (is_checked) environment_.checker.on_commit(*this, batch);
-    environment_.history_checker.on_commit(get_name(), process_->committed, batch);
+    environment_.history_checker.on_commit(get_name(), process_->committed, batch, get_core().get_term());
     process_->committed = get_end(batch);
   }
 }
