@@ -45,6 +45,7 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
     translation.result_types.push_back(column.type.declared);
   }
   translation.has_index_predicate = context.has_index_predicate;
+  translation.steps = std::exchange(context.steps, {});
   resolver.render_text(translation);
   return translation;
 }
@@ -91,6 +92,7 @@ Translation translate_copy_from(const CopyDetails& copy, Schema& schema) {
     const Type type = translation.parameter_types[index];
     translation.columns.push_back({names[index], type == Type::kUnknown ? Type::kText : type});
   }
+  check_forced_columns(copy.options, translation.columns);
   return translation;
 }
 
@@ -104,8 +106,12 @@ Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context)
 }
 
 Translation translate_source(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
-  if (parsed.kind == StatementKind::kCopyTo)
-    return translate_copy_to(std::get<CopyDetails>(parsed.details), context);
+  if (parsed.kind == StatementKind::kCopyTo) {
+    const auto& copy = std::get<CopyDetails>(parsed.details);
+    Translation translation = translate_copy_to(copy, context);
+    check_forced_columns(copy.options, translation.columns);
+    return translation;
+  }
   if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) {
     const std::optional<std::string> answer = answer_client_query(text, context.schema);
     if (answer) context.typing = Typing::kLoose;

@@ -4,6 +4,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/limits.h"
+#include "base/sqlstate.h"
 #include "dialect/resolve/coercer.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
@@ -77,16 +78,17 @@ void Coercer::type_literal(Expression& expression) {
     expression.type = {{kBytea}};
     return;
   }
-  const bool is_hexadecimal = token.text.find_first_of("xX") != std::string_view::npos;
-  std::string text(token.text.substr(is_hexadecimal ? 2 : 0));
+  std::string text(token.text);
   if (expression.range.begin != expression.token_index) text.insert(0, 1, '-');
-  int64_t integer = 0;
-  const char* const text_end = text.data() + text.size();
-  const auto [end, error] = std::from_chars(text.data(), text_end, integer, is_hexadecimal ? 16 : 10);
-  if (error == std::errc() && end == text_end)
+  if (text.find_first_of("_xXoObB") != std::string::npos) {
+    const std::optional<std::string> digits = convert_to_decimal_digits(text);
+    if (!digits)
+      cursor_.throw_error(expression.token_index, sqlstate::kSyntaxError,
+                          "trailing junk after numeric literal");
+    rewriter_.replace_range(expression.range, text = *digits);
+  }
+  if (int64_t integer = 0; parse_number(text, integer))
     return keep_literal(integer, get_literal_type(integer, cursor_.get_type_names()));
-  if (is_hexadecimal)
-    cursor_.throw_unsupported(expression.token_index, "a hexadecimal literal beyond bigint");
   keep_literal(std::move(text), {kText});
   fold_constant(expression, {kNumeric}, CastContext::kExplicit);
 }
@@ -121,6 +123,26 @@ void Coercer::convert_local_literal(Expression& literal, const DeclaredType& tar
   set_constant(literal, text, {kText});
   wrap_conversion(literal, target, CastContext::kExplicit);
   literal.type.typing = typing;
+}
+
+bool Coercer::convert_relative_time(Expression& literal, const DeclaredType& target) {
+  const auto* text = std::get_if<std::string>(&*literal.constant);
+  if (text == nullptr || (!is_datetime_type(target.type) && target.type != kTime)) return false;
+  const Token word{.text = strip_whitespace(*text)};
+  const bool is_now = word.is("now");
+  if (!is_now && (target.type == kTime || !word.is_any({"today", "tomorrow", "yesterday"}))) return false;
+  rewriter_.replace_range(
+      literal.range, is_now
+                         ? "now()"
+                         : fmt::format("quorate_add_days(quorate_local_cast(now(), 1184, 1082, -1, -1), {})",
+                                       word.is("today")      ? 0
+                                       : word.is("tomorrow") ? 1
+                                                             : -1));
+  literal.type = {.declared = {is_now ? kTimestampTz : kDate}, .is_not_null = true};
+  literal.is_flexible = false;
+  literal.constant.reset();
+  cast_to(literal, target);
+  return true;
 }
 
 // The `value` of a NUMERIC is its exact form. Its translation is the stored form, if it has one.

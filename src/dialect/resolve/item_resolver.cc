@@ -55,15 +55,19 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
   // SQLite's * would include its columns.
   const bool has_lowered_source = std::ranges::any_of(
       scope.sources, [](const Source& source) { return source.name.starts_with(kSetAliasPrefix); });
-  for (const Source& source : scope.sources) {
+  // table.* may name a table of an enclosing query, whose columns SQLite finds only one by one.
+  const Scope* owner = &scope;
+  while (item.name && find_by_name(owner->sources, *item.name) == nullptr && owner->parent != nullptr)
+    owner = owner->parent;
+  for (const Source& source : owner->sources) {
     if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
     const bool may_be_displaced =
-        has_lowered_source || (qualifies_all_names() && outputs.size() != first_index);
+        has_lowered_source || owner != &scope || (qualifies_all_names() && outputs.size() != first_index);
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
       expansion_.add_star_column(source.name.size() + column.name.size());
       Expression& reference = make_placeholder({}, source.format_reference(column));
-      refer_to_column(reference, {&scope, &source, &column});
+      refer_to_column(reference, {owner, &source, &column});
       outputs.push_back({column.name, &reference, &item, column.expansion,
                          !column.substitute.empty() || !source.sql_name.empty() || may_be_displaced});
     }
@@ -149,7 +153,10 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
 
 std::string Resolver::get_column_name(const Expression& expression, const Scope& scope) const {
   if (std::string name = find_own_name(expression, scope); !name.empty()) return name;
-  const ExpressionKind kind = skip_parentheses(expression).kind;
+  const Expression& inner = skip_parentheses(expression);
+  const ExpressionKind kind = inner.kind;
+  if (kind == ExpressionKind::kFunction && Token{.text = get_name(inner)}.is_any({"?subscript", "?slice"}))
+    return get_column_name(inner.operands.front(), scope);
   if (kind == ExpressionKind::kCast) return get_internal_name(expression.type.declared);
   return std::string(kind == ExpressionKind::kSearchedCase || kind == ExpressionKind::kSimpleCase
                          ? "case"

@@ -17,6 +17,7 @@ struct OrderingTerm;
 struct Query;
 struct Signature;
 struct Window;
+struct Write;
 
 enum class ExpressionKind : uint8_t {
   kLiteral,
@@ -177,6 +178,8 @@ struct CommonTable {
   bool is_recursive = false;  // Its WITH clause says RECURSIVE.
   std::vector<std::string> column_names;
   std::unique_ptr<Query> query;
+  std::unique_ptr<Write> write;  // Instead of `query`.
+  TokenRange body_range;         // Inside the parentheses.
 };
 
 // FOR UPDATE, FOR SHARE and the like.
