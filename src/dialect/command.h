@@ -24,6 +24,11 @@ struct SequenceValue {
   int64_t value = 0;
 };
 
+// The key of the record that holds the last value drawn from the counter `name`.
+inline std::string make_sequence_key(std::string_view name) {
+  return 's' + std::string(name);
+}
+
 // What a statement of an interactive block consumed and returned on the client's node. The master
 // executes it with the same inputs, and another result gives 40001.
 struct Expectation {
@@ -35,6 +40,17 @@ struct Expectation {
   Digest result_digest{};
 };
 
+struct SessionSetting {
+  std::string name;
+  std::string value;
+
+  bool operator==(const SessionSetting&) const = default;
+};
+
+// Properties of the session that Statement::settings carries beside the real settings.
+inline constexpr const char* kDatabaseSetting = "quorate.database";
+inline constexpr const char* kProcessIdSetting = "quorate.backend_pid";
+
 struct Statement {
   std::string text;  // One statement as the client wrote it, with its options clause.
   // As declared by the client. A missing or kUnknown type is inferred.
@@ -43,8 +59,9 @@ struct Statement {
   std::vector<Value> parameters;
   std::string copy_data;  // The input of COPY FROM STDIN.
   std::optional<Expectation> expectation;
-  std::string time_zone;         // The session's TimeZone setting, or empty for UTC.
-  Unencoded<bool> is_read_only;  // Whether a write must fail when it runs on the client's node.
+  std::string time_zone;                 // The session's TimeZone setting, or empty for UTC.
+  Unencoded<bool> is_read_only;          // Whether a write must fail when it runs on the client's node.
+  std::vector<SessionSetting> settings;  // Empty unless ParsedStatement::reads_settings.
 };
 
 // One write transaction.

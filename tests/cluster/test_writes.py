@@ -126,13 +126,8 @@ def test_delete_with_many_parameters_returns_the_last(block):
 
 
 @pytest.mark.parametrize("script, form", [
-    ("TRUNCATE {0} RESTART IDENTITY CASCADE", "RESTART IDENTITY"),
-    ("TRUNCATE {0}, {0}", "TRUNCATE of several tables"),
-    ("CREATE TABLE {0}_child (id BIGINT REFERENCES {0}); TRUNCATE {0} CASCADE", "CASCADE to other tables"),
-    ("DELETE FROM ONLY {0}", "ONLY before"),
-    ("UPDATE ONLY {0} SET value = ''", "ONLY before"),
-    ("create or replace view {0}_view AS SELECT 1", "CREATE OR REPLACE VIEW"),
-    ("move FORWARD 5 IN c", "MOVE"),
+    ("LOCK TABLE {0}", "LOCK TABLE in a mode"),
+    ("create or replace trigger {0}_trigger", "CREATE OR REPLACE TRIGGER"),
     ("CREATE UNIQUE INDEX {0}_index ON {0} (value) WHERE id > 0; "
      "INSERT INTO {0} VALUES (1, 'a') ON CONFLICT (value) WHERE (id > 0) = true DO NOTHING", "partial index"),
 ])

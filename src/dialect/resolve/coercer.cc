@@ -134,6 +134,7 @@ bool Coercer::needs_session_zone(const Expression& expression, Type target) cons
 void Coercer::convert_to(Expression& expression, const DeclaredType& target, CastContext context) {
   if (target.type == kUnknown) return expose_to_sqlite(expression);
   check_cast(expression, target, context);
+  if (convert_catalog_value(expression, target.type)) return;
   // PostgreSQL casts a CHAR(n) through its output, and the input of these types does not ignore the padding.
   if (target.type == kBytea || target.type == kJson || target.type == kUuid) restore_padding(expression);
   if (target.is_exact) {
@@ -148,6 +149,10 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
       is_text_type(target.type)) {
     cast_to(expression, {kText});
   }
+  // PostgreSQL would fix the time of a definition for ever.
+  if (expression.is_flexible && expression.constant && !is_definition() &&
+      convert_relative_time(expression, target))
+    return;
   if (defers_local_literals_ && expression.is_flexible && expression.constant &&
       is_zone_dependent(kText, target.type))
     return convert_local_literal(expression, target, context);

@@ -17,8 +17,9 @@ inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
-  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters, Typing typing)
-      : cursor_(cursor), rewriter_(rewriter), parameters_(parameters), typing_(typing) {}
+  Coercer(const TokenCursor& cursor, Rewriter& rewriter, Schema& schema, ParameterTypes& parameters,
+          Typing typing)
+      : cursor_(cursor), rewriter_(rewriter), schema_(schema), parameters_(parameters), typing_(typing) {}
 
   // Whether the statement defines an object, whose translation other sessions will run.
   bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
@@ -86,12 +87,16 @@ class Coercer {
   void convert_text_items(std::span<Expression* const> operands);
   // Makes SQLite compare, sort and group the values of `expression` as PostgreSQL does.
   void make_comparable(Expression& expression);
+  // Likewise for a test of equality or an index's key. An enum then keeps its labels' own order.
+  void make_equatable(Expression& expression);
 
  private:
   // constants.cc
   void fold_constant(Expression& expression, const DeclaredType& target, CastContext context);
   // Like fold_constant, but converts at run time if the result depends on the session's zone.
   void convert_local_literal(Expression& literal, const DeclaredType& target, CastContext context);
+  // Converts 'now', 'today', 'tomorrow' and 'yesterday'. Returns false for any other literal.
+  bool convert_relative_time(Expression& literal, const DeclaredType& target);
   void set_constant(Expression& expression, Value value, const DeclaredType& type);
 
   // coercer.cc
@@ -100,6 +105,10 @@ class Coercer {
   bool needs_session_zone(const Expression& expression, Type target) const;
   void convert_to_numeric(Expression& expression);
   void wrap_conversion(Expression& expression, const DeclaredType& target, CastContext context);
+
+  // catalog_conversion.cc
+  // Converts to or from an enum or an object's name. Returns false if convert_to must go on.
+  bool convert_catalog_value(Expression& expression, Type target);
 
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
@@ -113,6 +122,7 @@ class Coercer {
 
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
+  Schema& schema_;
   ParameterTypes& parameters_;
   Typing typing_;  // Of the statement.
   bool defers_local_literals_ = false;

@@ -2,7 +2,8 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
-#include "dialect/catalog/catalog.h"
+#include "dialect/catalog/sequences.h"
+#include "dialect/catalog/system_tables.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/view_summary.h"
@@ -66,6 +67,10 @@ void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Sco
                                                                 quote_for_message(table.name)));
     }
   }
+  const auto last_write = std::ranges::find_if(
+      tables.rbegin(), tables.rend(), [](const CommonTable& table) { return table.write != nullptr; });
+  for (size_t index = 0; std::cmp_less(index, tables.rend() - last_write); ++index)
+    resolve_common_step(tables, index, scope);
   for (const CommonTable& table : tables) {
     CommonTableState& state = scope.common_tables.at(to_lower(table.name));
     if (!state.columns) resolve_common_table(state, scope);
@@ -73,6 +78,8 @@ void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Sco
 }
 
 void Resolver::resolve_common_table(CommonTableState& state, const Scope& scope) {
+  if (state.definition->write != nullptr)
+    cursor_.throw_unsupported(state.definition->name_index, "a reference to a write of WITH before its end");
   state.is_resolving = true;
   const CallCounts earlier_counts = call_counts_;
   state.expansion = expansion_.measure_definition([&] {
@@ -103,6 +110,9 @@ std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference&
         table.name_range.begin, sqlstate::kInvalidRecursion,
         fmt::format("recursive reference to query {} must follow a UNION", quote_for_message(table.name)));
   }
+  if (state.columns->empty())
+    cursor_.throw_unsupported(table.name_range.begin,
+                              "a reference to a write of WITH that has no RETURNING clause");
   if (!state.sql_name.empty()) rewriter_.replace_range(table.name_range, quote_identifier(state.sql_name));
   expansion_.add_copy(state.expansion);
   if (state.has_effect && !state.definition->query->has_at_most_one_row) ++call_counts_.effect_table_count;
@@ -120,7 +130,7 @@ void Resolver::resolve_tables(QueryBlock& block, Scope& scope) {
 
 void Resolver::add_sources(TableReference& table, Scope& scope) {
   const size_t first_index = scope.sources.size();
-  Source source{table.alias.empty() ? table.name : table.alias};
+  Source source{table.get_visible_name()};
   const size_t earlier_effect_count = call_counts_.count_effects();
   if (table.join != nullptr) {
     resolve_join(*table.join, scope);
@@ -172,12 +182,25 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
   if (table.schema.empty()) {
     if (std::optional<ResolvedColumns> columns = find_common_table(table, scope)) return std::move(*columns);
   }
-  if (const std::optional<CatalogRelation> relation =
-          find_catalog_relation(table.schema, table.name, context_.schema)) {
+  if (const SystemTable* system_table = find_system_table(table.schema, table.name);
+      system_table != nullptr &&
+      (!table.schema.empty() || context_.schema.find_table(table.name) == nullptr)) {
     if (is_stored_)
       cursor_.throw_unsupported(table.name_range.begin, "a catalog table in a view or a trigger");
-    rewriter_.replace_range(table.name_range, fmt::format("({})", relation->query));
-    return get_columns(relation->table);
+    rewriter_.replace_range(table.name_range, fmt::format("({})", format_system_query(*system_table)));
+    return get_columns(system_table->table);
+  }
+  if (const auto sequence = context_.schema.find_table(table.name) == nullptr
+                                ? find_sequence(context_.schema, table.name)
+                                : std::nullopt;
+      sequence && !is_stored_) {
+    rewriter_.replace_range(table.name_range,
+                            fmt::format("(SELECT max(value, 1) AS last_value, 0 AS log_cnt, value > 0 AS "
+                                        "is_called FROM (SELECT quorate_last_value({}) AS value))",
+                                        quote_literal(sequence->counter)));
+    return get_columns(
+        {.columns = {
+             {"last_value", {Type::kInt8}}, {"log_cnt", {Type::kInt8}}, {"is_called", {Type::kBoolean}}}});
   }
   const Table& definition = get_table(table);
   const Volatility volatility = find_volatility(definition.view_sql, context_.schema);
@@ -188,7 +211,12 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
 }
 
 const Table& Resolver::get_table(const TableReference& table) {
-  if (const Table* definition = context_.schema.find_table(table.name)) return *definition;
+  // The views of a node's sessions, such as pg_locks, are virtual tables.
+  const bool is_session_view = table.schema == "pg_catalog" && table.name.starts_with("pg_");
+  if (is_session_view) rewriter_.replace_range(table.name_range, quote_identifier(table.name));
+  if (is_session_view || (table.schema != "pg_catalog" && table.schema != "information_schema")) {
+    if (const Table* definition = context_.schema.find_table(table.name)) return *definition;
+  }
 
   const bool is_function = !table.arguments.empty();
   cursor_.throw_error(table.name_range.begin,

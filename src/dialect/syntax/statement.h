@@ -17,9 +17,9 @@ enum class StatementKind {
   kEmpty,
   // The executor runs these.
   kRead,
-  kWrite,            // INSERT, UPDATE, DELETE, TRUNCATE, or a SELECT that calls a job function that writes.
-  kDdl,              // Of tables, indexes, views and triggers; also REINDEX and ANALYZE.
-  kCall,             // ProcedureDetails: name
+  kWrite,  // INSERT, UPDATE, DELETE, TRUNCATE, or a SELECT that calls a job function that writes.
+  kDdl,    // Of objects other than procedures and users; also ANALYZE, SET CONSTRAINTS and the like.
+  kCall,   // ProcedureDetails: name
   kCreateProcedure,  // ProcedureDetails
   kDropProcedure,    // ProcedureDetails: name, if_exists
   kCreateUser,       // UserDetails
@@ -44,6 +44,11 @@ enum class StatementKind {
   kClose,                      // NameDetails; the name is empty for ALL
   kDiscard,                    // NameDetails: "all", "plans", "sequences" or "temp"
   kUnlisten,
+  kLockTable,  // In ACCESS SHARE mode, which a snapshot already gives.
+  kPrepare,    // PrepareDetails: all but arguments
+  kExecute,    // PrepareDetails: name, arguments
+  kDeclare,    // CursorDetails
+  kFetch,      // FetchDetails; also MOVE
 };
 
 // A parameter or a literal.
@@ -100,6 +105,33 @@ struct NameDetails {
   std::string name;  // Folded to lower case unless it was quoted.
 };
 
+struct PrepareDetails {
+  std::string name;
+  std::vector<Type> parameter_types;
+  std::string text;
+  std::vector<std::string> arguments;  // As SQL.
+};
+
+// Returns `text` with each parameter replaced by its argument, cast to its type.
+std::string substitute_parameters(std::string_view text, std::span<const Type> types,
+                                  std::span<const std::string> arguments);
+
+struct CursorDetails {
+  std::string name;
+  std::string query;             // A kRead.
+  bool is_held = false;          // WITH HOLD.
+  bool is_forward_only = false;  // NO SCROLL.
+};
+
+struct FetchDetails {
+  // kSequential returns up to `count` rows, and the others the one row that `count` leads to.
+  enum class Direction : uint8_t { kSequential, kAbsolute, kRelative };
+
+  std::string name;
+  Direction direction = Direction::kSequential;
+  int64_t count = 1;  // Negative for backward, or from the end.
+};
+
 struct TransactionDetails {
   std::optional<bool> is_read_only;
 };
@@ -137,7 +169,7 @@ struct ParsedStatement {
   std::optional<Operand> request_id;
   std::optional<Operand> priority;
   std::variant<std::monostate, ProcedureDetails, UserDetails, CopyDetails, NameDetails, TransactionDetails,
-               SettingDetails, SessionFunctionDetails>
+               SettingDetails, SessionFunctionDetails, PrepareDetails, CursorDetails, FetchDetails>
       details;
   size_t token_count = 0;
   Locking locking = Locking::kNone;
@@ -145,6 +177,7 @@ struct ParsedStatement {
   bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
   bool reads_assigned_column = false;  // As in SET total = total + 1.
   bool tests_assigned_column = false;  // As in SET state = 'paid' WHERE state = 'new'.
+  bool reads_settings = false;         // Its text names a part of the catalog, or a function of the session.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

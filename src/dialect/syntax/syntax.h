@@ -17,6 +17,7 @@ struct OrderingTerm;
 struct Query;
 struct Signature;
 struct Window;
+struct Write;
 
 enum class ExpressionKind : uint8_t {
   kLiteral,
@@ -116,8 +117,9 @@ struct ResultItem {
 // An item of FROM, or the target of a statement: a name, a subquery or a join.
 struct TableReference {
   TokenRange name_range;
-  std::string schema;
-  std::string name;
+  std::string schema;             // In lower case.
+  std::string name;               // The stored name, or that of a system table.
+  size_t schema_prefix_size = 0;  // Of "schema." in `name`.
   std::unique_ptr<Query> query;
   std::unique_ptr<Join> join;
   std::string alias;
@@ -127,6 +129,8 @@ struct TableReference {
   std::vector<Expression> calls;  // Of other functions, which `name_range` spans. Several are in ROWS FROM.
   bool has_ordinality = false;
   bool is_lateral = false;
+
+  std::string get_visible_name() const { return alias.empty() ? name.substr(schema_prefix_size) : alias; }
 };
 
 struct Join {
@@ -177,6 +181,8 @@ struct CommonTable {
   bool is_recursive = false;  // Its WITH clause says RECURSIVE.
   std::vector<std::string> column_names;
   std::unique_ptr<Query> query;
+  std::unique_ptr<Write> write;  // Instead of `query`.
+  TokenRange body_range;         // Inside the parentheses.
 };
 
 // FOR UPDATE, FOR SHARE and the like.

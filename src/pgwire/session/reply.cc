@@ -24,7 +24,7 @@ bool can_have_rows(const Portal& portal) {
   const sql::ParsedStatement& parsed = statement.parsed;
   if (parsed.kind == StatementKind::kCopyTo) return true;
   if (statement.is_described) return !statement.description.columns.empty();
-  return parsed.kind == StatementKind::kCall || parsed.verb == "SELECT" ||
+  return parsed.kind == StatementKind::kCall || parsed.verb == "SELECT" || parsed.verb == "FETCH" ||
          !std::ranges::search(statement.text, std::string_view("returning"), {}, absl::ascii_tolower).empty();
 }
 
@@ -155,6 +155,7 @@ void render_execution(Portal& portal, size_t max_row_count, Index commit_index, 
     return append_empty_message(output, EmptyMessage::kEmptyQueryResponse);
   }
   const sql::TimeZoneScope time_zone(portal.time_zone);
+  const sql::IntervalStyleScope interval_style(portal.interval_style);
   if (!is_copy(portal)) return render_rows(portal, max_row_count, output, memory);
   if (parsed.kind == StatementKind::kCopyTo) {
     reserve_output(portal.result->values, output, memory);

@@ -248,7 +248,15 @@ Task<> Session::handle_query(std::string_view body) {
     // Each transaction of the query renders its replies, whether or not the client reads them.
     while (context_.pipeline.get_output().size() > limits::kMaxUnsentReplyBytes)
       co_await context_.event.wait();
-    const std::shared_ptr<Portal> portal = make_query_portal(statement);
+    std::shared_ptr<Portal> portal = make_query_portal(statement);
+    if (const auto* details = std::get_if<sql::PrepareDetails>(&portal->statement->parsed.details)) {
+      if (portal->statement->parsed.kind == sql::StatementKind::kPrepare) {
+        co_await statements_.prepare(details->name, details->text, details->parameter_types,
+                                     /*is_parse_message=*/false);
+      } else {
+        portal = make_query_portal({statements_.format_execution(*details)});
+      }
+    }
     co_await runner_.execute(portal, 0);
     if (!is_executor_statement(portal->statement->parsed.kind))
       session_results.add_bytes(portal->estimated_bytes);
@@ -319,6 +327,10 @@ Task<> Session::handle_bind(std::string_view body) {
 
 Task<> Session::handle_describe(std::string_view body) {
   const auto [target, name] = read_target(body);
+  if (const Cursor* cursor = target == kPortalTarget ? context_.portals.find_cursor(name) : nullptr) {
+    append_row_description(context_.get_output(), cursor->get_columns(), {});
+    return {};
+  }
   if (target == kPortalTarget) {
     const std::shared_ptr<Portal>& portal = context_.portals.get(name);
     portal->has_received_describe = true;
