@@ -261,3 +261,12 @@ A node that only paused held a queue of 45 ms in the model, and left the refusin
 | **and a probe's own wait counts as lag, and a queue lengthens the rounds** (not measured apart) | 5,140 and 4,927; 5,103 and 4,556 |
 
 So the two are equal there. The new design stays for its backpressure and its behavior in stalls.
+
+**With CPU time as the bottleneck** the target of 90% is missed. Six nodes with four CPUs each on a quiet machine saturated at 64,000 a second. At three times that, one run each:
+
+| scenario | goodput | share | after the storm |
+| --- | --- | --- | --- |
+| `retry-storm --seconds 8` | 44,300, then 35,400 | 69%, then 55% | p99 18.7 ms within 2 s |
+| `storm-failover --seconds 6` | 53,200; 35,500 without the master | 83%; 55% | p99 46.5 ms on a floor of 40 |
+
+e1da65a kept 33 to 67% of a lower peak. Each front end used a whole CPU, for 140,000 refusals and 8,000 reads a second, and the clients still had 160,000 to 260,000 timeouts a second.

@@ -63,3 +63,19 @@ The prototype found the master's lock held for 2.5 to 4.7 µs an entry, which li
 In a profile of `engine_benchmark` with those, validation, installation and the scheduler take 11% of the master's workers, and waiting for locks 3%; in replay, installation takes 11%. Most of that is the installation's own cache misses,
 which a batch would have too. Replay now installs up to eight finished entries between two acquisitions of its lock; its gain is below what separate runs resolve.
 The master still sequences each attempt at once. Attempts that waited for their batch would conflict more often, and a long or blocked one would hold back the finished ones beside it.
+
+## Six nodes
+
+One machine with 32 AMD EPYC vCPUs and at most 0.1 CPUs stolen, `quorate bench burst`, the variants alternating. Each node had its own CPUs in all of them. Latency is in ms, in the master's site.
+
+| 40,000 a second for 10 s | p50 | p99 | CPU µs a command: master; followers |
+| --- | --- | --- | --- |
+| rounds of 1 ms, a second worker at 1.5 ms, nothing reserved | 15.2, 15.2, 15.2 | 22.8, 22.2, 21.9 | 55 to 56; 41 to 45 |
+| short rounds, nothing reserved; one run | 14.3 | 19.6 | 67; 46 to 50 |
+| and reserved CPUs, without the short time slice; one run | 14.0 | 20.3 | 65; 45 to 51 |
+| **all** | 14.5, 14.0, 14.0 | 22.8, 20.2, 20.2 | 64 to 71; 44 to 55 |
+
+Short rounds gain about 1 ms at p50 and 2 at p99, for 11 µs on the master. Neither the reservation nor the time slice shows a gain here: with CPUs for each node, and workers that are busy for over a CPU in all, placement is not the tail.
+The reservation helped under overload. At 100,000 offered the median second acknowledged 85,000 with it and 79,000 without, in one run each. With 7 to 9 CPUs stolen, 120,000 offered gave about 60,000 and 50,000.
+
+The target of 15 ms is missed, and so is the peak. At 80,000 a second the master's three workers are 90% busy, at 34 µs a command; its network thread takes 7 µs, the front end 7 and compression 3. So execution is the bottleneck, and it costs twice as much in a cluster as in `engine_benchmark`.
