@@ -43,8 +43,8 @@ constexpr double kEmptyQueueLimitFactor = 1.3;
 void OverloadController::record_completion(const Completion& completion) {
   ++round_.completion_count;
   round_.last_index = completion.index;
-  if (is_refusing() && completion.submitted_at < round_.start) return;
-  if (round_.sample_count++ == 0) round_.first_sample_at = completion.completed_at;
+  if (!round_.first_sample_at && (!is_refusing() || completion.submitted_at >= round_.start))
+    round_.first_sample_at = completion.completed_at;
   const Duration latency = completion.completed_at - completion.submitted_at;
   round_.total_latency += latency;
   round_.total_queue_delay += std::min(completion.queue_delay, latency);
@@ -67,7 +67,7 @@ void OverloadController::update_limit(const Load& load, TimePoint now) {
       static_cast<double>(load.outstanding_count) > completion_rate_ * kMaxStallBacklog.count()) {
     return start_refusals(now);
   }
-  if (round_.sample_count == 0 || now - round_.first_sample_at < kSampleDuration) return;
+  if (!round_.first_sample_at || now - *round_.first_sample_at < kSampleDuration) return;
 
   round_.has_doubled_load =
       load.outstanding_count > recent_rounds_.back().outstanding_count + round_.completion_count;

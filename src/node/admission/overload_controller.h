@@ -58,15 +58,18 @@ class OverloadController {
     Index last_index;
     size_t outstanding_count = 0;   // At its end.
     bool has_doubled_load = false;  // Its arrivals were over twice its completions.
-    // While writes are refused, only those that the present limit has admitted are samples.
-    TimePoint first_sample_at;
-    int64_t sample_count = 0;
+    // A round ends kSampleDuration after this completion. While writes are refused, it is the first of a
+    // write that the present limit has admitted. Those that complete first are the fastest, so the means
+    // cover all.
+    std::optional<TimePoint> first_sample_at;
     Duration total_latency{};
     Duration total_queue_delay{};
 
-    Duration get_latency() const { return sample_count == 0 ? Duration() : total_latency / sample_count; }
+    Duration get_latency() const {
+      return completion_count == 0 ? Duration() : total_latency / completion_count;
+    }
     Duration get_queue_delay() const {
-      return sample_count == 0 ? Duration() : total_queue_delay / sample_count;
+      return completion_count == 0 ? Duration() : total_queue_delay / completion_count;
     }
   };
 
