@@ -97,6 +97,23 @@ def test_any_kind_of_key_identifies_a_row(connection, other, unique_name, defini
     assert list_free_ids(other, unique_name) == [2]
 
 
+def test_copy_locks_the_rows_of_its_query(connection, other, rows):
+    connection.execute("BEGIN")
+    with connection.cursor().copy(f"COPY (SELECT id FROM {rows} WHERE id = 1 FOR UPDATE) TO STDOUT") as copy:
+        assert list(copy.rows()) == [("1",)]
+    assert list_free_ids(other, rows) == [2, 3]
+
+
+@pytest.mark.parametrize("statement", ["SELECT * FROM {}.items WHERE id = 1 FOR UPDATE OF items",
+                                       "UPDATE {}.items SET id = id WHERE id = 1 RETURNING id"])
+def test_rows_of_another_schema_are_locked(connection, other, unique_name, statement):
+    connection.execute(f"CREATE SCHEMA {unique_name}; CREATE TABLE {unique_name}.items (id INT PRIMARY KEY)")
+    connection.execute(f"INSERT INTO {unique_name}.items VALUES (1), (2)")
+    connection.execute("BEGIN")
+    connection.execute(statement.format(unique_name))
+    assert list_free_ids(other, f"{unique_name}.items") == [2]
+
+
 @pytest.mark.parametrize("query, sqlstate", [
     ("SELECT 1 FROM {t} a LEFT JOIN {t} b ON false FOR UPDATE", "0A000"),
     ("SELECT 1 FROM {t} FOR UPDATE OF missing", "42P01"),

@@ -13,7 +13,7 @@ struct FromItem {
   TableReference& table;
   bool is_nullable = false;
 
-  const std::string& get_name() const { return table.alias.empty() ? table.name : table.alias; }
+  std::string get_name() const { return table.get_visible_name(); }
 };
 
 void list_from_items(TableReference& table, bool is_nullable, std::vector<FromItem>& items) {
@@ -83,7 +83,7 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
     if (!clause) continue;
     if (table.join != nullptr)
       cursor_.throw_unsupported(clause->token_index, "FOR UPDATE or FOR SHARE of a join with an alias");
-    const bool is_user_schema = table.schema.empty() || table.schema == "public" || table.schema == "main";
+    const bool is_user_schema = table.schema != "pg_catalog" && table.schema != "information_schema";
     const bool is_common_table = table.schema.empty() && scope.has_common_table(table.name);
     const Table* definition = table.query == nullptr && table.arguments.empty() && table.calls.empty() &&
                                       is_user_schema && !is_common_table

@@ -137,7 +137,7 @@ CopyOptions read_options(TokenCursor& cursor, ParsedStatement& statement) {
   return options;
 }
 
-std::string read_query(TokenCursor& cursor) {
+std::string read_query(TokenCursor& cursor, ParsedStatement& copy_statement) {
   const uint32_t begin = cursor.get_index() + 1;
   cursor.skip_parentheses();
   const std::string_view query = cursor.get_text({begin, cursor.get_index() - 1});
@@ -146,6 +146,8 @@ std::string read_query(TokenCursor& cursor) {
   if (!classify_data_statement(query_cursor, statement) || statement.kind != StatementKind::kRead) {
     cursor.throw_unsupported(begin, "COPY of a statement other than a read");
   }
+  copy_statement.locking = statement.locking;
+  copy_statement.reads_activity = statement.reads_activity;
   return std::string(query);
 }
 
@@ -161,7 +163,7 @@ bool parse_copy_statement(TokenCursor& cursor, ParsedStatement& statement) {
   cursor.keep_name_case();  // Stored request records have fingerprints of the names as they are written.
   CopyDetails copy;
   if (cursor.peek_token().is("(")) {
-    copy.query = read_query(cursor);
+    copy.query = read_query(cursor, statement);
   } else {
     copy.table = read_object_name(cursor);
     if (cursor.peek_token().is("(")) copy.columns = cursor.read_name_list();

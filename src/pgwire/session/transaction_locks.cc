@@ -42,7 +42,8 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
   if (state_.is_read_only && may_read_table(parsed, statement.text))
     state_.has_deferred_unrecorded_read = true;
   const bool is_read_only_role = context_.account.user.role == sql::Role::kReadOnly;
-  if (parsed.locking == sql::Locking::kRows && parsed.kind == StatementKind::kRead) {
+  const bool is_read = parsed.kind == StatementKind::kRead || parsed.kind == StatementKind::kCopyTo;
+  if (parsed.locking == sql::Locking::kRows && is_read) {
     if (context_.settings.get_values().is_read_only()) {
       throw SqlException(sqlstate::kReadOnlySqlTransaction,
                          "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction");
@@ -54,7 +55,6 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
   }
   const bool is_writable_block =
       state_.status == TransactionStatus::kInBlock && !state_.is_read_only && !is_read_only_role;
-  const bool is_read = parsed.kind == StatementKind::kRead;
   const bool is_explicit = parsed.locking != sql::Locking::kNone;
   LockingStatement locking{.index = state_.deferred.size(),
                            .is_explicit = is_explicit,
