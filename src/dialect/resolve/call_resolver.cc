@@ -145,7 +145,7 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   for (Expression& filter : call.clauses) {
     const size_t earlier_volatile_count = call_counts_.volatile_count;
     const Expansion size = expansion_.measure_part([&] { resolve_condition(filter, scope, "FILTER"); });
-    if (call.window == nullptr || !has_current_rules()) continue;
+    if (call.window == nullptr || !has_strict_typing()) continue;
     if (call_counts_.volatile_count == earlier_volatile_count) {
       expansion_.add_copy(
           {guard_window_arguments(call.operands, filter, rewriter_) * size.node_count, size.depth + 1});
@@ -316,13 +316,13 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   }
   // These three are syntax in PostgreSQL. No function's result has a type modifier.
   if (name != "coalesce" && name != "greatest" && name != "least") call.type.modifier = {};
-  call.type.is_error |= call.type.is_untyped() && has_current_rules() && is_error;
+  call.type.is_error |= call.type.is_untyped() && has_strict_typing() && is_error;
   if (call.is_distinct || signature.has_trait(kComparing)) {
     const std::vector<Expression*> arguments = get_pointers(call.operands);
     if (!signature.has_trait(kAggregate)) adapt_untyped_parameters(arguments, arguments);
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
-  if (has_current_rules()) add_width_checks(call, name, signature, rewriter_);
+  if (has_strict_typing()) add_width_checks(call, name, signature, rewriter_);
   if (signature.has_trait(kPassesType))
     rewriter_.wrap_range(call.operands.back().range, "", fmt::format(", {}", get_type_oid(array_type)));
   const bool has_c_collation = ValueType{.collation = derive_collation(call.operands)}.has_c_collation();
@@ -356,7 +356,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (is_enum_type(call.get_type()) && (name == "greatest" || name == "least"))
     cursor_.throw_unsupported(call.token_index, name + " of an enum", "Use CASE.");
   // SQLite passes collations only to its own functions.
-  if (const Collation* collation = call.type.declared == kPaddedCharType && has_current_rules()
+  if (const Collation* collation = call.type.declared == kPaddedCharType && has_strict_typing()
                                        ? &kPaddedCollation
                                        : find_collation(call.type);
       collation != nullptr && (name == "greatest" || name == "least")) {
@@ -458,7 +458,7 @@ void Resolver::type_enqueue(Expression& call) {
   const auto* text = name.constant ? std::get_if<std::string>(&*name.constant) : nullptr;
   const ProcedureDetails* procedure = text != nullptr ? context_.schema.find_procedure(*text) : nullptr;
   // A later procedure cannot take dates or timestamps from a stored call: see check_new_procedure.
-  if (is_stored_ && text != nullptr && procedure == nullptr && has_current_rules() &&
+  if (is_stored_ && text != nullptr && procedure == nullptr && has_strict_typing() &&
       std::ranges::count(call.operands, kTimestampTz, &Expression::get_type) != 0) {
     cursor_.throw_error(call.token_index, sqlstate::kUndefinedFunction,
                         fmt::format("procedure {} does not exist", quote_for_message(*text)),

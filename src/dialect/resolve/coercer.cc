@@ -257,7 +257,7 @@ void Coercer::convert_to_output(Expression& expression) {
 
 void Coercer::expose_to_sqlite(Expression& expression, RequiredDigits digits) {
   if (expression.type.is_stored_form) return;
-  digits = has_current_rules() ? limit_required_digits(expression, digits) : RequiredDigits::kNone;
+  digits = has_strict_typing() ? limit_required_digits(expression, digits) : RequiredDigits::kNone;
   const ValueType result{
       .declared = {kFloat8}, .typing = Typing::kDynamic, .is_inexact = digits < RequiredDigits::kAllInText};
   // Like a literal in SQLite, '2.0' becomes a double and '2' an integer.

@@ -24,7 +24,7 @@ class Coercer {
   // Whether the statement defines an object, whose translation other sessions will run.
   bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
   // False for a statement that was written for SQLite.
-  bool has_current_rules() const { return typing_ == Typing::kStrict; }
+  bool has_strict_typing() const { return typing_ == Typing::kStrict; }
   bool runs_in_utc() const;
   // From now on, a TIMESTAMPTZ literal without an offset takes the zone of the session that evaluates it.
   void defer_local_literals() { defers_local_literals_ = true; }

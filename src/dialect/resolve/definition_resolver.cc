@@ -37,7 +37,7 @@ TableReference Resolver::parse_new_name() {
   if (name.schema == "pg_catalog" || name.schema == "information_schema")
     cursor_.throw_error(name.name_range.begin, sqlstate::kInsufficientPrivilege,
                         "permission denied for schema " + name.schema);
-  if (has_current_rules())
+  if (has_strict_typing())
     check_new_name(context_.schema, {name.schema_prefix_size == 0 ? std::string(kPublicSchema) : name.schema,
                                      name.get_visible_name()});
   check_name_unreserved(name.name);
@@ -102,7 +102,7 @@ void Resolver::translate_create_index() {
                           get_column_name(expressions[index], scope));
     context_.created_name = generate_index_name(table.name, std::move(column_names));
     rewriter_.replace_token(on_index, quote_identifier(context_.created_name) + " ON");
-  } else if (has_current_rules()) {
+  } else if (has_strict_typing()) {
     // An index is in its table's schema.
     context_.created_name =
         split_stored_name(context_.schema, table.name).get_sibling_name(name.get_visible_name());
@@ -184,7 +184,7 @@ void Resolver::translate_create_view() {
   ViewSummary summary;
   summary.expansion =
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
-  if (!names.empty() && has_current_rules()) {
+  if (!names.empty() && has_strict_typing()) {
     if (names.size() > summary.columns.size())
       cursor_.throw_error(list_begin, sqlstate::kSyntaxError,
                           "CREATE VIEW specifies more column names than columns");
@@ -212,10 +212,10 @@ void Resolver::translate_create_trigger() {
   }
   cursor_.expect_token("BEGIN");
   // PostgreSQL parses a trigger's function in the session that fires it, but its WHEN clause at creation.
-  if (has_current_rules()) coercer_.defer_local_literals();
+  if (has_strict_typing()) coercer_.defer_local_literals();
   do {
     // The checks of check_truncate would not hold when the trigger fires.
-    if (cursor_.peek_token().is("TRUNCATE") && has_current_rules())
+    if (cursor_.peek_token().is("TRUNCATE") && has_strict_typing())
       cursor_.throw_unsupported(cursor_.get_index(), "TRUNCATE in a trigger", "Use DELETE.");
     resolve_data_statement(scope);
     if (cursor_.get_index() + 1 >= cursor_.get_token_count()) {

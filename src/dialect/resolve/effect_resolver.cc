@@ -55,7 +55,7 @@ bool Resolver::has_varying_value(const Expression& expression) const {
 // forms.
 void Resolver::check_compared_calls(Expression& comparison, std::span<const Expression> others,
                                     const Scope& scope) {
-  if (others.size() < 2 || call_counts_.volatile_count == 0 || !has_current_rules()) return;
+  if (others.size() < 2 || call_counts_.volatile_count == 0 || !has_strict_typing()) return;
   Expression& first = comparison.operands.front();
   const bool is_list = cursor_.get_token(others.front().range.end).is(",");
   const bool has_rows = std::ranges::any_of(comparison.operands, [](const Expression& operand) {

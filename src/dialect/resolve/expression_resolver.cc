@@ -50,7 +50,7 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
     return entry ? static_cast<Type>(entry->oid) : Type::kUnknown;
   });
   parser_.allow_keyword_names();
-  if (!has_current_rules()) cursor_.set_type_names(TypeNames::kSqlite);
+  if (!has_strict_typing()) cursor_.set_type_names(TypeNames::kSqlite);
   if (context.procedure != nullptr) cursor_.set_type_names(context.procedure->type_names);
 }
 
@@ -113,7 +113,7 @@ void Resolver::resolve_by_kind(Expression& expression, const Scope& scope) {
         resolve_expression(message, scope);
         coercer_.cast_to(message, {Type::kText});
       }
-      expression.type.is_error = has_current_rules();
+      expression.type.is_error = has_strict_typing();
       return;
     case kDefault:
       cursor_.throw_error(expression.token_index, sqlstate::kSyntaxError,
@@ -183,7 +183,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
         fmt::format("column reference {} is ambiguous", quote_for_message(match.column->name)));
   }
   // In PostgreSQL these keywords are functions, even beside a column of that name.
-  if (qualifier.empty() && has_current_rules() &&
+  if (qualifier.empty() && has_strict_typing() &&
       cursor_.get_token(expression.token_index)
           .is_any({"USER", "CURRENT_ROLE", "SYSTEM_USER", "CURRENT_CATALOG"})) {
     cursor_.throw_unsupported(expression.token_index,

@@ -85,7 +85,7 @@ std::string Resolver::format_nullable_range(const Expression& left, const Expres
 
 void Resolver::add_field_range(const Expression& comparison, std::span<Expression* const> fields,
                                size_t field_index, const Scope& scope) {
-  if (!is_search_condition(scope) || comparison.query != nullptr || !has_current_rules()) return;
+  if (!is_search_condition(scope) || comparison.query != nullptr || !has_strict_typing()) return;
   for (size_t index = 0; index < fields.size(); ++index) {
     if (skip_parentheses(comparison.operands[index]).kind != ExpressionKind::kRow ||
         !is_repeatable(*fields[index], cursor_))
@@ -137,7 +137,7 @@ bool Resolver::unify_with_integer_column(const Expression& comparison, std::span
     return unify_operands();
   }
   if (is_null_safe_equality(comparison, cursor_) && is_repeatable(*values.front(), cursor_) &&
-      has_current_rules())
+      has_strict_typing())
     rewriter_.wrap_range(comparison.range, "(", format_nullable_range(column, *values.front()) + ")");
   if (!symbol.is_any({"=", "IN"})) return unify_operands();
   if (!is_membership && is_repeatable(*values.front(), cursor_)) {

@@ -66,7 +66,7 @@ bool Resolver::has_mixed_pairs(Operands operands) const {
          std::ranges::any_of(others,
                              [&](const Expression* other) { return needs_own_type(first, *other); }) &&
          std::ranges::all_of(operands, [](const Expression* operand) { return operand->type.is_strict(); }) &&
-         !(first.get_type() == kTimestamp && coercer_.runs_in_utc()) && has_current_rules();
+         !(first.get_type() == kTimestamp && coercer_.runs_in_utc()) && has_strict_typing();
 }
 
 void Resolver::convert_array_items(Operands operands) {
@@ -87,10 +87,10 @@ bool Resolver::split_comparison(const Expression& comparison, Operands operands,
   const Expression& first = *operands.front();
   const bool is_list = cursor_.get_token(operands[1]->range.end).is(",");
   const bool is_volatile_range = !is_list && !first.is_flexible && first.type.is_strict() &&
-                                 call_counts_.volatile_count != 0 && has_current_rules() &&
+                                 call_counts_.volatile_count != 0 && has_strict_typing() &&
                                  (draws_value(comparison, cursor_) || has_varying_value(first));
   if (first.is_flexible) {
-    if (!has_mixed_literal(operands) || !has_current_rules()) return false;
+    if (!has_mixed_literal(operands) || !has_strict_typing()) return false;
     const std::vector<Expression*> items = is_list ? list_array_items(operands) : std::vector<Expression*>();
     if (items.size() + 1 == operands.size()) return false;
     if (!items.empty()) coercer_.unify_values(items, "IN");

@@ -92,7 +92,7 @@ void Resolver::infer_field_types(const Expression& comparison, std::span<Express
     std::vector<Expression*> constants = {fields.front()};
     std::remove_copy_if(fields.begin() + 1, fields.end(), std::back_inserter(constants),
                         [](const Expression* field) { return field->reads_own_row; });
-    if (constants.size() > 2 && has_current_rules()) coercer_.convert_text_items(constants);
+    if (constants.size() > 2 && has_strict_typing()) coercer_.convert_text_items(constants);
     if (constants.size() > 2) coercer_.convert_real_items(constants);
     if (constants.size() == fields.size()) return;
     if (constants.size() > 2) coercer_.infer_common_type(constants);
@@ -141,7 +141,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
                                   "Cast that field of the first row.");
       }
       add_field_range(comparison, fields, index, scope);
-      if (comparison.query == nullptr || array_index || !has_current_rules()) {
+      if (comparison.query == nullptr || array_index || !has_strict_typing()) {
         coercer_.unify_operands(fields, comparison.token_index);
       } else if (unify_with_integer_column(comparison, fields, scope)) {
         array_index = index;
@@ -239,12 +239,12 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   std::vector<Expression*> operands = get_pointers(constructor.operands);
   // Only between CHAR and other text does the comparison depend on the type of the array.
   const auto char_count = std::ranges::count(operands, Type::kChar, &Expression::get_type);
-  const bool has_mixed_text = char_count != 0 && char_count != std::ssize(operands) && has_current_rules();
+  const bool has_mixed_text = char_count != 0 && char_count != std::ssize(operands) && has_strict_typing();
   Expression& left = expression.operands.front();
   const uint32_t parameter_number = get_untyped_parameter_number(left);
   // As in an IN list, the parameters get no type from an untyped value.
   const bool stays_untyped =
-      has_current_rules() && !left.is_flexible && left.type.is_untyped() &&
+      has_strict_typing() && !left.is_flexible && left.type.is_untyped() &&
       std::ranges::any_of(operands, [&](const Expression* item) { return is_untyped_parameter(*item); });
   if (!has_cast && !stays_untyped &&
       (has_mixed_text || std::ranges::any_of(operands, &Expression::is_flexible) ||
@@ -258,7 +258,7 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   if (unify_with_integer_column(expression, operands, scope))
     select_listed_integers(std::span(operands).subspan(1));
   match_untyped_values(parameter_number, operands);
-  if (has_current_rules()) list_both_readings(left, constructor.operands);
+  if (has_strict_typing()) list_both_readings(left, constructor.operands);
   rewriter_.erase_range({array.range.begin, constructor.range.begin + 2});
   rewriter_.erase_range({constructor.range.end - 1, array.range.end});
 }

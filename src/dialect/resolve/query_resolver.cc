@@ -97,7 +97,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   QueryResult result;
   for (QueryBlock& block : query.blocks) {
     if (block.items.empty() && block.rows.empty() &&
-        !(use.is_existence_test && query.blocks.size() == 1 && has_current_rules())) {
+        !(use.is_existence_test && query.blocks.size() == 1 && has_strict_typing())) {
       cursor_.throw_error(block.range.begin, sqlstate::kSyntaxError,
                           "an empty select list is supported only in EXISTS (SELECT FROM ...)",
                           "Write SELECT 1.");
@@ -112,7 +112,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
                             .outputs = std::move(outputs)});
     // SQLite runs the recursive term once for each row, and PostgreSQL once for all rows of an iteration.
     if (use.common_table != nullptr && use.common_table->columns && block.is_distinct &&
-        block.set_operator == SetOperator::kUnionAll && has_current_rules()) {
+        block.set_operator == SetOperator::kUnionAll && has_strict_typing()) {
       cursor_.throw_unsupported(block.range.begin, "DISTINCT in a recursive term after UNION ALL",
                                 "Use UNION, or apply DISTINCT to the result.");
     }

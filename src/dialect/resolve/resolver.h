@@ -110,7 +110,7 @@ class Resolver {
 
   using JoinColumns = std::array<ColumnMatch, 2>;  // Of the left and the right side.
 
-  bool has_current_rules() const { return coercer_.has_current_rules(); }
+  bool has_strict_typing() const { return coercer_.has_strict_typing(); }
   // Whether the translation must bind the same names after later schema changes.
   bool qualifies_all_names() const { return is_stored_; }
 

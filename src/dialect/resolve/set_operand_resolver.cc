@@ -34,7 +34,7 @@ struct Resolver::SetOperand {
 };
 
 void Resolver::isolate_set_operands(QueryResult& result) {
-  if (result.parts.size() == 1 || !has_current_rules()) return;
+  if (result.parts.size() == 1 || !has_strict_typing()) return;
   auto part = result.parts.begin();
   size_t row_index = 0;
   const auto read_part = [&] {

@@ -30,7 +30,7 @@ bool is_strict_value(const Expression& expression) {
 }  // namespace
 
 std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::string_view name) const {
-  if (name == "current_time") return !has_current_rules();
+  if (name == "current_time") return !has_strict_typing();
   if (call.operands.empty()) return std::nullopt;
   const Expression& first = call.operands.front();
   if (name == "->" || name == "->>") {
@@ -43,11 +43,11 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   }
 
   // SQLite takes the pattern first, and PostgreSQL the text.
-  if (name == "like" && has_current_rules() && call.operands.size() == 2 &&
+  if (name == "like" && has_strict_typing() && call.operands.size() == 2 &&
       std::ranges::all_of(call.operands, is_strict_value))
     cursor_.throw_unsupported(call.token_index, "the function like", "Use the operator LIKE.");
   if (name == "json_object") {
-    return call.operands.size() > 2 || !has_current_rules() ||
+    return call.operands.size() > 2 || !has_strict_typing() ||
            !(has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown ||
              (first.is_flexible && first.parameter_number != 0));
   }
@@ -55,12 +55,12 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   if (name == "format") {
     // Only PostgreSQL has this syntax of a cast.
     const bool has_postgres_cast =
-        cursor_.get_token(skip_parentheses(first).token_index).is("::") && has_current_rules();
+        cursor_.get_token(skip_parentheses(first).token_index).is("::") && has_strict_typing();
     return !is_strict_value(first) && !has_postgres_cast;
   }
   if (call.operands.size() > 1) return std::nullopt;
   if (name == "json")
-    return !has_current_rules() || !is_strict_value(first) ||
+    return !has_strict_typing() || !is_strict_value(first) ||
            (!is_text_type(first.get_type()) && !is_json_type(first.get_type()));
   if (name == "json_array_length") return !is_strict_value(first);
   if (name != "date" || is_datetime_type(first.get_type())) return std::nullopt;
@@ -69,12 +69,12 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
 
 // In ROWS FROM, json_each and jsonb_each are PostgreSQL's functions. Does nothing for a call of SQLite's.
 void Resolver::lower_json_each(const TableReference& table) {
-  const bool is_jsonb_each = equals_ignoring_case(table.name, "jsonb_each") && has_current_rules();
+  const bool is_jsonb_each = equals_ignoring_case(table.name, "jsonb_each") && has_strict_typing();
   if ((!is_jsonb_each && !equals_ignoring_case(table.name, "json_each")) || table.arguments.size() != 1)
     return;
   const Expression& object = table.arguments.front();
   const bool may_be_object =
-      object.constant ? has_constant_prefix(object, '{') : object.is_flexible && has_current_rules();
+      object.constant ? has_constant_prefix(object, '{') : object.is_flexible && has_strict_typing();
   if (!is_strict_value(object) || !(is_json_type(object.get_type()) || may_be_object)) return;
   const TokenRange call{table.name_range.begin, object.range.end + 1};
   restart_translation(cursor_, {{call, fmt::format("ROWS FROM ({})", cursor_.get_text(call))}});

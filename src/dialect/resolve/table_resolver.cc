@@ -275,7 +275,7 @@ void Resolver::translate_alter_table() {
 
 // `source` holds the columns that the table already has.
 void Resolver::translate_columns(TableDefinition& table, Source source) {
-  if (has_current_rules()) check_table_syntax(cursor_, rewriter_, table);
+  if (has_strict_typing()) check_table_syntax(cursor_, rewriter_, table);
   const bool is_strict_table = cursor_.get_token(0).is("ALTER")
                                    ? context_.schema.find_table(source.name)->is_strict
                                    : cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
@@ -389,7 +389,7 @@ void Resolver::translate_column_type(const std::string& table, const ColumnDefin
   std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
   // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
   if (is_in_primary_key && first_word.is("INTEGER") && uses_key_default(cursor_, column) &&
-      has_current_rules() && type.type == Type::kInt8)
+      has_strict_typing() && type.type == Type::kInt8)
     rewriter_.replace_range(range, "INT");
   if (has_sequence) {
     if (!is_integer_type(type.type) || column.default_value) {

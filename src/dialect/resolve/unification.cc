@@ -343,7 +343,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
     const Expression& first = *operands.front();
     const bool is_range_test =
         cursor_.get_token(token_index).is("BETWEEN") || cursor_.get_token(token_index + 1).is("BETWEEN");
-    const bool keeps_items_untyped = has_current_rules() && !first.is_flexible &&
+    const bool keeps_items_untyped = has_strict_typing() && !first.is_flexible &&
                                      first.get_type() == kUnknown &&
                                      (!is_range_test || first.kind == ExpressionKind::kColumn);
     return unify_dynamic_operands(operands, keeps_items_untyped ? DeclaredType() : common.type);

@@ -40,7 +40,7 @@ bool Resolver::is_untyped_parameter(const Expression& operand) const {
   if (operand.get_type() == Type::kText && adapted_parameters_.contains(operand.parameter_number))
     return skip_parentheses(operand).kind == ExpressionKind::kParameter;
   return operand.is_flexible && operand.parameter_number != 0 &&
-         (operand.kind == ExpressionKind::kParameter || has_current_rules());
+         (operand.kind == ExpressionKind::kParameter || has_strict_typing());
 }
 
 // An untyped parameter arrives as text, which never equals a number. So a value of unknown type, such as that
@@ -94,7 +94,7 @@ std::string Resolver::copy_untyped_value(const Expression& value, uint32_t param
 }
 
 void Resolver::adapt_untyped_parameters(Operands parameters, Operands values) {
-  if (!has_current_rules()) return;
+  if (!has_strict_typing()) return;
   std::vector<Expression*> untyped_values;
   std::ranges::copy_if(values, std::back_inserter(untyped_values), is_untyped_value);
   for (const Expression* parameter : parameters) {
@@ -108,7 +108,7 @@ void Resolver::adapt_untyped_parameters(Operands parameters, Operands values) {
 }
 
 uint32_t Resolver::get_untyped_parameter_number(const Expression& operand) const {
-  return has_current_rules() && is_untyped_parameter(operand) ? operand.parameter_number : 0;
+  return has_strict_typing() && is_untyped_parameter(operand) ? operand.parameter_number : 0;
 }
 
 void Resolver::match_untyped_values(uint32_t parameter_number, Operands values) {

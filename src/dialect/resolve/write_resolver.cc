@@ -260,14 +260,14 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
     if (value_count > targets.size() && !context_.schema.is_checked_by_sqlite())
       throw SqlException(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
     const bool omits_columns =
-        value_count < targets.size() && may_omit_columns(table, value_count) && has_current_rules();
+        value_count < targets.size() && may_omit_columns(table, value_count) && has_strict_typing();
     if (omits_columns) targets.resize(value_count);
     if (omits_columns || qualifies_all_names()) write_column_list(write, targets);
   }
   if (is_values) {
     for (std::vector<Expression>& row : first_block.rows) {
       if (!write.overrides_identity) check_identity_values(targets, row);
-      if (write.columns.empty() && has_current_rules()) check_generated_position(cursor_, table, row);
+      if (write.columns.empty() && has_strict_typing()) check_generated_position(cursor_, table, row);
       context_.has_outdated_insert |= is_stored_ && write.columns.empty() && row.size() != targets.size();
       resolve_row(row, scope);
       assign_row(row, targets);
@@ -276,7 +276,7 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
   }
   if (!write.overrides_identity) check_identity_values(targets, {});
   assign_query(source, fields, targets, RowCount::kAnyInserted);
-  if (is_stored_ && has_current_rules()) add_null_key_marker(cursor_, rewriter_, write, targets);
+  if (is_stored_ && has_strict_typing()) add_null_key_marker(cursor_, rewriter_, write, targets);
   context_.has_outdated_insert |=
       is_stored_ && write.columns.empty() && is_insert_outdated(source, fields, targets.size());
   refuse_omitted_key(cursor_, rewriter_, write, table, targets);
@@ -298,7 +298,7 @@ ResolvedColumns Resolver::resolve_returning(Write& write, const Scope& scope) {
   for (OutputColumn& output : resolve_items(write.block.items, returning_scope))
     columns.push_back({std::move(output.name), output.expression->type});
   for (const ResultItem& item : write.block.items) {
-    if (!is_star(item) || !item.name || !has_current_rules()) continue;
+    if (!is_star(item) || !item.name || !has_strict_typing()) continue;
     if (find_by_name(sources, *item.name)->is_unreadable) {
       cursor_.throw_unsupported(item.range.begin, "a table of UPDATE's FROM clause in RETURNING",
                                 "Read its columns in subqueries.");
@@ -368,7 +368,7 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
     const TableColumn* column = find_target_column(table, name);
     // SQLite would write the INTEGER PRIMARY KEY, without that column's checks.
     const auto is_rowid = [](const TableColumn& other) { return !other.rowid_table.empty(); };
-    if (column == nullptr && has_current_rules() &&
+    if (column == nullptr && has_strict_typing() &&
         (equals_ignoring_case(name, "oid") || std::ranges::any_of(table.columns, is_rowid) ||
          !context_.schema.is_checked_by_sqlite())) {
       throw SqlException(sqlstate::kUndefinedColumn,
@@ -408,7 +408,7 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
     const TableColumn* target = row.size() == targets.size() ? &targets[index] : nullptr;
     if (value.kind == ExpressionKind::kDefault) {
       const bool has_default = target != nullptr && !target->default_expression.empty() &&
-                               (target->rowid_table.empty() || !has_current_rules() ||
+                               (target->rowid_table.empty() || !has_strict_typing() ||
                                 !has_autoincrement_key(context_.schema, target->rowid_table));
       const bool needs_key = target != nullptr && !target->rowid_table.empty() && !target->is_assigned_key;
       rewriter_.replace_range(value.range, needs_key     ? format_null_key_error(*target)
@@ -425,7 +425,7 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       if (auto [prefix, suffix] = format_null_key_check(*target);
           may_be_null && !prefix.empty() &&
           (!is_stored_ || !target->is_assigned_key ||
-           (has_current_rules() && !may_omit_key(cursor_, &value))))
+           (has_strict_typing() && !may_omit_key(cursor_, &value))))
         rewriter_.wrap_range(value.range, std::move(prefix), std::move(suffix));
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
@@ -451,7 +451,7 @@ void Resolver::assign_query(const Query& query, std::span<Expression* const> fie
     auto [prefix, suffix] = format_null_key_check(targets[index]);
     if (prefix.empty()) continue;
     if (is_stored_) {
-      if (!has_current_rules() || std::ranges::any_of(query.blocks, has_star_item) ||
+      if (!has_strict_typing() || std::ranges::any_of(query.blocks, has_star_item) ||
           (targets[index].is_assigned_key && may_omit_key(cursor_, query, index, fields.size())))
         continue;
     }
