@@ -23,7 +23,7 @@ class RandomWorkload {
         "CREATE TABLE log (id BIGSERIAL PRIMARY KEY, k BIGINT, note TEXT, at TIMESTAMPTZ DEFAULT now(), "
         "token UUID DEFAULT gen_random_uuid())");
     definitions_.emplace_back("CREATE PROCEDURE note(k BIGINT) AS $$ INSERT INTO log (k) VALUES (:k) $$");
-    for (int index = 0; index < kTableCount; ++index) add_table(index, /*key_kind=*/(index + seed) % 4);
+    for (int index = 0; index < kTableCount; ++index) add_table(index, seed);
     for (const Table& table : tables_) {
       for (int variant = 0; variant < 2; ++variant) add_statements(table);
     }
@@ -48,7 +48,7 @@ class RandomWorkload {
     const char* declaration;
     Type parameter_type;
     Value (*draw_value)(RandomWorkload&);
-    // Of the column {0} and a parameter {1}. Each has the column's type.
+    // Of the column {0}, a parameter {1} and the table {2}. Each has the column's type.
     std::vector<const char*> expressions{};
     const char* aggregates = "count({0})";
   };
@@ -75,7 +75,7 @@ class RandomWorkload {
 
   // Sizes cluster around the limits of a cell, of a header's byte and of the direct path.
   std::string draw_text() {
-    constexpr size_t kSizes[] = {0, 0, 1, 3, 8, 20, 55, 55, 120, 120, 300, 300, 450, 700, 980, 1500};
+    constexpr size_t kSizes[] = {0, 0, 1, 3, 8, 20, 55, 55, 120, 120, 300, 300, 450, 700, 972, 984, 1500};
     constexpr size_t kLargeSizes[] = {4020, 5000, 8180, 12'000, 70'000};
     const size_t size = (draw(40) == 0 ? choose(kLargeSizes) : choose(kSizes)) + draw(12);
     std::string text = fmt::format("{}{}", choose_text({"", "", "a", "A", "b", "é"}), draw(400));
@@ -87,7 +87,8 @@ class RandomWorkload {
     return draw(3) == 0 ? draw(40) - 5 : (draw(2) == 0 ? limit : -limit) - draw(2);
   }
   double draw_real() {
-    constexpr double kReals[] = {-0.0, 0.5, 3, -2, 1e15, 0x1p47, 0x1p53, 0x1p63, -0x1p63, 1e300, 1, 0.1};
+    constexpr double kReals[] = {-0.0,   0.5,    3,       -2,    1e15, 0x1p53, 0x1p53,
+                                 0x1p53, 0x1p63, -0x1p63, 1e300, 1,    0.1};
     return draw(2) == 0 ? choose(kReals) : static_cast<double>(draw(80)) / 4;
   }
 
@@ -96,13 +97,16 @@ class RandomWorkload {
   static const Kind kText;
   static const std::vector<Kind> kKinds;
 
-  void add_table(int index, uint64_t key_kind) {
+  // Four consecutive seeds give every type to an indexed column.
+  void add_table(int index, uint64_t seed) {
+    const uint64_t key_kind = (index + seed) % 4;
     Table& table = tables_.emplace_back(Table{fmt::format("t{}", index)});
     std::vector<std::string> parts{key_kind == 0 ? "k INTEGER PRIMARY KEY" : "k BIGINT NOT NULL",
                                    "j BIGINT NOT NULL DEFAULT 0", "parent BIGINT"};
     const int column_count = draw(12) == 0 ? 70 : 2 + static_cast<int>(draw(4));
     for (int number = 0; number < column_count; ++number) {
-      const Column& column = table.columns.emplace_back(Column{fmt::format("c{}", number), &choose(kKinds)});
+      const Kind& kind = number == 1 ? kKinds[(seed * kTableCount + index) % kKinds.size()] : choose(kKinds);
+      const Column& column = table.columns.emplace_back(Column{fmt::format("c{}", number), &kind});
       parts.push_back(
           fmt::format("{} {}{}", column.name, column.kind->declaration, draw(20) == 0 ? " NOT NULL" : ""));
     }
@@ -124,7 +128,8 @@ class RandomWorkload {
                     key_kind >= 2 || (key_kind == 1 && draw(2) == 0) ? " WITHOUT ROWID" : ""));
     definitions_.push_back(fmt::format("CREATE INDEX {0}_parent ON {0} (parent)", table.name));
     for (int64_t count = 1 + draw(3); count > 0; --count) {
-      const Column& first = table.indexed_columns.emplace_back(choose(table.columns));
+      const Column& first =
+          table.indexed_columns.emplace_back(count == 1 ? table.columns[1] : choose(table.columns));
       const bool is_unique = draw(5) == 0;
       const char* const order = choose_text({"", "", " DESC"});
       const std::string second = is_unique ? "k, j" : choose(table.columns).name;
@@ -141,6 +146,8 @@ class RandomWorkload {
           {"AFTER INSERT ON {0} WHEN NEW.j = 1 BEGIN INSERT INTO log (k, note) VALUES (NEW.k, 'new'); END",
            "AFTER UPDATE ON {0} WHEN NEW.j <> OLD.j BEGIN INSERT INTO log (k) SELECT max(k) FROM {0} WHERE k "
            "< OLD.k; END",
+           "AFTER INSERT ON {0} WHEN NEW.j < 3 BEGIN INSERT INTO log (k) VALUES ((SELECT max(id) FROM log)); "
+           "END",
            "BEFORE INSERT ON {0} WHEN NEW.k % 11 = 0 BEGIN SELECT RAISE(IGNORE); END",
            "BEFORE INSERT ON {0} WHEN NEW.j = 2 BEGIN DELETE FROM {0} WHERE k BETWEEN NEW.k - 2 AND NEW.k - "
            "1; END",
@@ -191,7 +198,7 @@ class RandomWorkload {
           std::string parameter = add_parameter(*column->kind);
           if (column->kind->expressions.empty() || draw(3) == 0) return parameter;
           return fmt::format(fmt::runtime(choose(column->kind->expressions)), table.name + "." + column->name,
-                             parameter);
+                             parameter, table.name);
         }
         case 'a':
           return fmt::format(fmt::runtime(column->kind->aggregates), column->name);
@@ -247,6 +254,7 @@ class RandomWorkload {
       add_template(Purpose::kDelete, table, pattern);
     for (const char* pattern :
          {"SELECT * FROM %t WHERE k = %k",
+          "SELECT %i < %v, %e FROM %t WHERE k BETWEEN %k AND %K + 200",
           "SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 60 ORDER BY %C",
           "SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 90 ORDER BY %C DESC, j LIMIT 7 OFFSET %j",
           "SELECT k, j, %c FROM %t WHERE k BETWEEN %k AND %K + 30 ORDER BY k, %C NULLS FIRST",
@@ -356,7 +364,7 @@ inline const std::vector<RandomWorkload::Kind> RandomWorkload::kKinds = {
     {"",
      Type::kFloat8,
      [](RandomWorkload& self) -> Value { return self.draw_real(); },
-     {"k", "{0} + {1}", "'7'", "j * 4503599627370497"},
+     {"9007199254740993", "{0} + {1}", "'3'", "CASE WHEN {2}.j = {0} THEN 9007199254740993 ELSE '2' END"},
      "max({0})"},
 };
 

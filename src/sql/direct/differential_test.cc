@@ -72,6 +72,11 @@ class DirectDifferentialTest : public testing::TestWithParam<int> {
     for (int count = 0; count < kCommandsPerPhase && !HasFatalFailure(); ++count) {
       std::vector<Statement> statements(workload_.draw(4) == 0 ? 3 : 1);
       for (Statement& statement : statements) statement = draw_statement(weights);
+      // SQLite runs this query, and must not keep a page that the statement in between has changed.
+      if (statements.size() == 3 && workload_.draw(4) == 0) {
+        statements[0] = statements[2] = {
+            "SELECT (SELECT count(*) FROM t0), (SELECT count(*) FROM t1), (SELECT count(*) FROM t2)"};
+      }
       if (statements.size() == 1 || workload_.draw(3) != 0) {
         compare_command({"admin", std::move(statements)});
         continue;
@@ -119,7 +124,7 @@ TEST_P(DirectDifferentialTest, MatchesSqlite) {
   }
   EXPECT_LT(invalid_count_, kCommandsPerPhase / 10);
   EXPECT_GT(statistics.direct_count, 2 * kCommandsPerPhase);
-  EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 20);
+  EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 8);
   EXPECT_LT(statistics.fallback_counts["large value"] + statistics.fallback_counts["large ephemeral table"] +
                 statistics.fallback_counts["many rewritten pages"],
             statistics.direct_count / 20);

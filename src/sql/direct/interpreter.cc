@@ -21,18 +21,12 @@ bool may_be_number(std::string_view text) {
   return !text.empty();
 }
 
-// Returns false if that needs a conversion.
-[[gnu::always_inline]] inline bool try_apply_affinity(Datum& datum, char affinity) {
-  constexpr int64_t kMaxIntegralReal = (int64_t{1} << 47) - 1;
+// Only the columns of earlier releases and casts have kFloatAffinity, so SQLite applies that to every number.
+[[gnu::always_inline]] inline bool is_kept_by_affinity(const Datum& datum, char affinity) {
   if (datum.is_text()) return affinity < kNumericAffinity || !may_be_number(datum.get_bytes());
   if (affinity < kTextAffinity || datum.is_null() || datum.type == DatumType::kBlob) return true;
-  if (affinity == kTextAffinity) return false;
-  if (datum.type == DatumType::kReal)
-    return std::abs(datum.real) < 0x1p52 && datum.real != std::trunc(datum.real);
-  if (affinity != kFloatAffinity) return datum.is_integer();
-  if (datum.integer > kMaxIntegralReal || datum.integer < -kMaxIntegralReal) return false;
-  datum.type = DatumType::kIntegralReal;
-  return true;
+  if (affinity == kTextAffinity || affinity == kFloatAffinity) return false;
+  return datum.is_integer() || (datum.type == DatumType::kReal && datum.real != std::trunc(datum.real));
 }
 
 bool has_outcome(int outcomes, int result) {
@@ -135,10 +129,10 @@ void Interpreter::compute_arithmetic(const Instruction& instruction) {
   run_on_sqlite(instruction, {{instruction.p3}}, {{instruction.p1}, {instruction.p2}});
 }
 
-bool Interpreter::try_apply_affinities(const Instruction& instruction) {
-  Datum* datum = registers_ + instruction.p1;
+bool Interpreter::are_kept_by_affinities(const Instruction& instruction) {
+  const Datum* datum = registers_ + instruction.p1;
   for (const char affinity : instruction.constant.get_bytes()) {
-    if (!try_apply_affinity(*datum++, affinity)) return false;
+    if (!is_kept_by_affinity(*datum++, affinity)) return false;
   }
   return true;
 }
@@ -146,7 +140,7 @@ bool Interpreter::try_apply_affinities(const Instruction& instruction) {
 void Interpreter::make_record(const Instruction& instruction) {
   const std::span<const Datum> fields(registers_ + instruction.p1, instruction.p2);
   const std::optional<size_t> max_size =
-      try_apply_affinities(instruction) ? bound_record_size(fields) : std::nullopt;
+      are_kept_by_affinities(instruction) ? bound_record_size(fields) : std::nullopt;
   if (!max_size) {
     run_on_sqlite(instruction, {{instruction.p1, instruction.p2}, {instruction.p3}}, {});
     return;
@@ -334,12 +328,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         compute_arithmetic(instruction);
         break;
       case kAffinity:
-        if (!try_apply_affinities(instruction))
+        if (!are_kept_by_affinities(instruction))
           run_on_sqlite(instruction, {{p1, static_cast<int>(instruction.constant.size)}}, {});
-        break;
-      case kRealAffinity:
-        if (registers[p1].is_integer() || registers[p1].type == DatumType::kIntegralReal)
-          registers[p1] = make_real_datum(registers[p1].get_real());
         break;
       case kMakeRecord:
         make_record(instruction);

@@ -73,8 +73,8 @@ class Interpreter {
   bool evaluate_comparison(const Instruction& instruction);
   bool evaluate_truth(const Instruction& instruction);
   void compute_arithmetic(const Instruction& instruction);
-  // Returns false if SQLite must apply them.
-  bool try_apply_affinities(const Instruction& instruction);
+  // Whether the affinities in P4 leave the registers from P1 on as they are.
+  bool are_kept_by_affinities(const Instruction& instruction);
   void make_record(const Instruction& instruction);
 
   // interpreter_calls.cc: all that runs other code.

@@ -196,10 +196,9 @@ void Interpreter::insert_row(const Instruction& instruction) {
     const std::vector<Datum>& fields = workspace_.fields;
     unpack_record(record, workspace_.fields);
     workspace_.new_values.clear();
-    for (const ObservedTable::Column& column : table->columns) {
-      if (column.field_index >= std::ssize(fields)) fall_back("malformed record");
-      workspace_.new_values.push_back(column.field_index < 0 ? make_integer_datum(rowid)
-                                                             : fields[column.field_index]);
+    for (const int field_index : table->field_indexes) {
+      if (field_index >= std::ssize(fields)) fall_back("malformed record");
+      workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(rowid) : fields[field_index]);
     }
     observe_change(
         *table, {SQLITE_INSERT, trigger_depth_, observed_rowid, observed_rowid, {}, workspace_.new_values});
@@ -228,16 +227,14 @@ void Interpreter::delete_row(const Instruction& instruction) {
     }
     workspace_.old_values.clear();
     workspace_.new_values.clear();
-    for (size_t index = 0; index < table->columns.size(); ++index) {
-      const auto [field_index, is_real] = table->columns[index];
+    for (size_t index = 0; index < table->field_indexes.size(); ++index) {
+      const int field_index = table->field_indexes[index];
       if (is_update)
         workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(new_rowid)
                                                         : registers_[instruction.p3 + 1 + index]);
       if (tree.is_table()) continue;
-      const Datum field =
-          std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum();
-      workspace_.old_values.push_back(is_real && field.is_integer() ? make_real_datum(field.get_real())
-                                                                    : field);
+      workspace_.old_values.push_back(
+          std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum());
     }
     observe_change(*table, {is_update ? SQLITE_UPDATE : SQLITE_DELETE, trigger_depth_, old_rowid, new_rowid,
                             workspace_.old_values, workspace_.new_values});

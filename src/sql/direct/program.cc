@@ -84,7 +84,7 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"Subtract", {kSubtract, "rrr"}},
       {"Multiply", {kMultiply, "rrr"}},
       {"Affinity", {kAffinity, "r.."}},
-      {"RealAffinity", {kRealAffinity, "r.."}},
+      {"RealAffinity", {kUnaryOnSqlite, "r.."}},
       {"MakeRecord", {kMakeRecord, "r.r"}},
       {"ResultRow", {kResultRow, "r.."}},
       {"Cast", {kUnaryOnSqlite, "r.."}},
@@ -457,7 +457,9 @@ class Translator {
     for (const RowObserver::StoredColumn& column : table->layout->columns) {
       int has_real_affinity = 0;
       const int field_index = sqlite3_get_record_field(source.object, column.table_index, &has_real_affinity);
-      table->columns.push_back({field_index, has_real_affinity != 0});
+      // The hook would report such a key as a REAL, although the record may hold an integer.
+      if (column.is_key && has_real_affinity != 0 && !has_rowid) return nullptr;
+      table->field_indexes.push_back(field_index);
       if (column.is_key && !has_rowid)
         table->key_field_count = std::max<size_t>(table->key_field_count, field_index + 1);
     }
@@ -480,7 +482,7 @@ size_t Program::estimate_bytes() const {
       sizeof *this + instructions.capacity() * sizeof(Instruction) + frames.capacity() * sizeof(Frame);
   for (const auto& order : orders) byte_count += sizeof *order + order->fields.size() * sizeof(FieldOrder);
   for (const auto& table : tables)
-    byte_count += sizeof *table + table->columns.capacity() * sizeof(ObservedTable::Column);
+    byte_count += sizeof *table + table->field_indexes.capacity() * sizeof(int);
   return byte_count;
 }
 

@@ -55,7 +55,6 @@ enum class Opcode : uint8_t {
   kSubtract,
   kMultiply,
   kAffinity,
-  kRealAffinity,
   kMakeRecord,
   kResultRow,
 
@@ -163,14 +162,9 @@ struct Frame {
 
 // A table whose changed rows go to the RowObserver.
 struct ObservedTable {
-  struct Column {
-    int field_index = 0;  // In the table's record, or -1 for the rowid.
-    bool has_real_affinity = false;
-  };
-
   std::shared_ptr<const RowObserver::TableLayout> layout;
-  std::vector<Column> columns;
-  size_t key_field_count = 0;  // Without a rowid: the first fields of the record, which hold the key.
+  std::vector<int> field_indexes;  // By column: in the table's record, or -1 for the rowid.
+  size_t key_field_count = 0;      // Without a rowid: the first fields of the record, which hold the key.
 };
 
 struct Program {
