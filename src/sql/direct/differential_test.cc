@@ -74,6 +74,7 @@ class DirectDifferentialTest : public testing::TestWithParam<int> {
       for (Statement& statement : statements) statement = draw_statement(weights);
       // SQLite runs this query, and must not keep a page that the statement in between has changed.
       if (statements.size() == 3 && workload_.draw(4) == 0) {
+        sqlite_query_count_ += 2;
         statements[0] = statements[2] = {
             "SELECT (SELECT count(*) FROM t0), (SELECT count(*) FROM t1), (SELECT count(*) FROM t2)"};
       }
@@ -104,6 +105,7 @@ class DirectDifferentialTest : public testing::TestWithParam<int> {
   TestDatabase reference_;
   TestDatabase database_;
   int invalid_count_ = 0;
+  uint64_t sqlite_query_count_ = 0;  // Those that are meant to leave the direct path.
 };
 
 TEST_P(DirectDifferentialTest, MatchesSqlite) {
@@ -124,7 +126,7 @@ TEST_P(DirectDifferentialTest, MatchesSqlite) {
   }
   EXPECT_LT(invalid_count_, kCommandsPerPhase / 10);
   EXPECT_GT(statistics.direct_count, 2 * kCommandsPerPhase);
-  EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 8);
+  EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 20 + sqlite_query_count_);
   EXPECT_LT(statistics.fallback_counts["large value"] + statistics.fallback_counts["large ephemeral table"] +
                 statistics.fallback_counts["many rewritten pages"],
             statistics.direct_count / 20);
