@@ -24,6 +24,7 @@ At the end, nodes of another history must have an alarm, and the latest history 
 | before, rollbacks aimed at the site that links two quorums | 1,200 | 129 | 24 | 15 | 13 |
 | resumptions in the log | 1,200 | 128 | 0 | 0 | 29 |
 | and replies from the other history count | 3,000 | 332 | 0 | 0 | 1 |
+| all fixes below, with `trust-disk` and `force-quorum` among the faults | 15,000 | 3,706 | 0 | 0 | 0 |
 
 Seeds 730 and 1596 of the first row are the two reported forms. The second row counts one run in which the checker was wrong: a resumption was still under way.
 
@@ -42,6 +43,19 @@ Reading the code with forks in mind showed three more defects:
 | The uncommitted first batch of an abandoned resumption can have the highest term. Its log then won every election and was every recovery's target, although it lacked commits. | Votes and recovery compare logs from their commit indexes on. One that lacks the other's commit loses. |
 | A follower acknowledges its own commits as the master's batches. Before a resumption's first commit, that counted a vote from the other history. | The master ignores a node whose commit it lacks. |
 | A truncated tail was copied only if the new term was far above the tail's. The tail's may be the higher one. | The comparison is with the term before the tail. |
+
+Longer runs found five more, each about once in 10,000 seeds:
+
+| defect | fix |
+| --- | --- |
+| A delayed batch of the lost history, with a higher term, arrived between the skip and the election. The next term then followed it without a resumption, and the returning site **lost its commits**. | The election skips terms too, if any node of its pre-vote has trusted its disk and had no read index since. |
+| An empty node had recovery replies from both histories, but pings from only one, and took its snapshot. | The choice of a source uses the replies too. |
+| Followers share votes directly, so the false acknowledgement above also reached them. One committed in the middle of a batch. | A shared vote that covers only its sender's commits of earlier terms does not count. |
+| A delayed message from before a peer's disk was replaced counted as a conflict with that peer, and raised a false alarm. | It is ignored while a later incarnation answers pings. |
+| Replies of the abandoned history counted toward the quorum that trusts its disks, which could then not commit. | They count only toward a confirmed recovery. |
+
+One run failed because the checker was too strict: an old copy dropped an uncommitted tail that a resumption had later committed without it. The voters of that resumption keep it.
+Three more had the alarm on the other side because a node had chosen a history, or an operator's trust took effect, just as the faults ended. The checker now waits for the first, and exempts the second.
 
 ## Rejected
 

@@ -1,7 +1,7 @@
 // Translates statements to SQLite's SQL and infers their types. Errors are SqlException.
 //
 // A translation stays valid until the schema or a procedure changes; that of a kDdl statement serves
-// one execution. Queries of pg_catalog and information_schema become ordinary SELECTs of constants.
+// one execution.
 #pragma once
 
 #include <span>
@@ -36,6 +36,11 @@ inline constexpr std::string_view kComparedStarComment = " /* quorate_compared_s
 struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;
+  // Of a statement with writes in its WITH clause: the statements to run before `text`, of which only `text`
+  // and
+  // `has_index_predicate` are set. The rows of each, packed by append_packed_values, are a further parameter
+  // of all later ones.
+  std::vector<Translation> steps;
   // One a parameter. Pass each value through convert_parameter_value before binding it.
   std::vector<Type> parameter_types;
   std::vector<ParameterColumn> parameter_columns;
@@ -57,13 +62,9 @@ struct Translation {
   bool has_outdated_insert = false;
   // The statement has an ON CONFLICT (...) WHERE.
   bool has_index_predicate = false;
-  // Of ALTER TABLE: its IF EXISTS or IF NOT EXISTS does not hold. `text` is then empty.
-  bool is_skipped = false;
-  // Of DROP COLUMN: the indexes that must be dropped first.
-  std::vector<std::string> dropped_index_names;
-  // Of DROP COLUMN, if constraints must be dropped first: the table's stored text without them. `text` is
-  // then empty, and the statement needs another translation afterwards.
-  std::string reduced_table_sql;
+  // Of CREATE: the object's stored name, and whether it has IF NOT EXISTS.
+  std::string created_name;
+  bool is_conditional = false;
   // Of ADD COLUMN: the table constraints to append afterwards, each behind a comma.
   std::string added_constraints;
   std::vector<SourceMapping> source_map;

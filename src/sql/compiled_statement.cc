@@ -6,9 +6,11 @@
 #include "base/sqlstate.h"
 #include "dialect/memory_size.h"
 #include "dialect/syntax/table_names.h"
+#include "sql/schema/catalog_view.h"
 #include "sql/schema/constraint_names.h"
 #include "sql/schema/page_number_check.h"
 #include "sql/sequence_functions.h"
+#include "sql/writes/constraint_timing.h"
 #include "sql/writes/write_plan.h"
 #include "sql/writes/zone_dependent_keys.h"
 #include "sqlite/authorizer.h"
@@ -69,6 +71,7 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
     throw SqlException(std::move(error));
   }
   adopt_sqlite_columns();
+  if (!translation_.steps.empty()) compile_steps();
   // These rewrite whole rows of sqlite_schema, but evaluate nothing of the user's.
   if (verb_.starts_with("ALTER") || verb_.starts_with("DROP")) return;
   exposes_page_numbers_ =
@@ -112,6 +115,8 @@ void CompiledStatement::adopt_sqlite_columns() {
 }
 
 uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResult* result) {
+  std::vector<Value> extended_parameters;
+  if (!steps_.empty()) parameters = extended_parameters = run_steps(parameters);
   sqlite3_stmt* statement = prepared_.handle.get();
   const bool is_write = sqlite3_stmt_isexplain(statement) == 0 && sqlite3_stmt_readonly(statement) == 0;
   if (is_write) context_.check_may_write(verb_, Role::kReadWrite);
@@ -143,6 +148,7 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
     if (!result_query_) row_count = sqlite3_changes64(context_.connection.get_handle());
   }
   context_.rows.end_statement();
+  if (is_write && !context_.connection.is_running_ddl()) check_immediate_keys(context_);
   if (!context_.sequences.changed.empty()) store_changed_sequences(context_);
   return row_count;
 }
@@ -199,6 +205,7 @@ void CompiledStatement::append_row(std::span<const Datum> row, StatementResult& 
   std::vector<Value>& values = result.values;
   for (size_t index = 0; const DeclaredType& type : translation_.result_types) {
     Value& value = values.emplace_back(copy_datum(row[index++]));
+    if (is_object_name_type(type.type)) convert_object_name_result(context_, value, type.type);
     convert_result_value(value, type);
     context_.result_bytes += get_result_bytes(value);
     if (context_.result_bytes > limits::kMaxResultBytes) {

@@ -100,8 +100,12 @@ StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statem
     throw SqlException(sqlstate::kUndefinedParameter,
                        fmt::format("there is no parameter ${}", parsed.parameter_count));
   }
+  context_.time_zone = statement.time_zone;
+  context_.settings = statement.settings;
   const absl::Cleanup release = [&] {
     if (!std::exchange(viewed_arguments_, std::nullopt)) release_large_buffers(arguments_);
+    context_.time_zone = {};
+    context_.settings = {};
   };
   if (parsed.request_id) return run_request(plan, statement);
   if (!try_view_arguments(plan, statement)) convert_arguments(plan, statement);

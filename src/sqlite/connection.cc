@@ -218,8 +218,8 @@ bool Connection::is_success(int code) {
 void Connection::run_as_ddl(const std::function<void()>& action) {
   start_deferred_transaction();
   has_run_ddl_ = true;
-  is_running_ddl_ = true;
-  const absl::Cleanup end_ddl = [&] { is_running_ddl_ = false; };
+  const bool is_nested = std::exchange(is_running_ddl_, true);
+  const absl::Cleanup end_ddl = [&] { is_running_ddl_ = is_nested; };
   action();
 }
 

@@ -23,11 +23,12 @@ int64_t get_time_of_day_argument(Value& argument) {
   return parse_time_of_day(get_text_argument(argument));
 }
 
-// `time_us` is about the time to which the zone applies.
-TimeZone get_zone_argument(Value& argument, int64_t time_us) {
+// `time_us` is the time to which the zone applies.
+TimeZone get_zone_argument(Value& argument, int64_t time_us, bool is_local_time = false) {
   const std::string& name = get_text_argument(argument);
   const auto parse_name = [&](TimeZone session_zone) {
-    return TimeZone::parse_specification(name, session_zone, time_us / kMicrosecondsPerSecond);
+    return TimeZone::parse_specification(
+        name, session_zone, is_infinite_time(time_us) ? 0 : time_us / kMicrosecondsPerSecond, is_local_time);
   };
   // An index may call these functions, so their results must not depend on the session.
   const std::optional<TimeZone> zone = parse_name({});
@@ -73,8 +74,10 @@ Value truncate_argument(Arguments arguments) {
 }
 
 Value subtract_timestamps(Arguments arguments) {
-  const Interval difference = Interval::make_checked(
-      0, 0, WideCount{get_time_argument(arguments[0])} - get_time_argument(arguments[1]));
+  const Interval difference =
+      Interval::make_checked(0, 0,
+                             require_finite_time(get_time_argument(arguments[0])) -
+                                 require_finite_time(get_time_argument(arguments[1])));
   return format_interval(justify_interval(difference, /*carries_hours=*/true, /*carries_days=*/false));
 }
 
@@ -154,7 +157,8 @@ Value make_zoned_timestamp(Arguments arguments) {
   if (!zone.empty() && absl::ascii_isdigit(zone.front()))
     throw_invalid_argument("a numeric time zone must begin with a sign");
   const int64_t local_us = parse_datetime(local_text, Type::kTimestamp);
-  return format_timestamp(convert_to_utc(local_us, get_zone_argument(arguments[6], local_us)));
+  return format_timestamp(
+      convert_to_utc(local_us, get_zone_argument(arguments[6], local_us, /*is_local_time=*/true)));
 }
 
 Value convert_unix_time(Arguments arguments) {
@@ -175,7 +179,7 @@ Value convert_time_zone(Arguments arguments) {
       throw_invalid_argument("an interval time zone must not include months or days");
     offset_us = offset.duration_us - offset.duration_us % kMicrosecondsPerSecond;
   } else {
-    zone = get_zone_argument(arguments[0], time_us);
+    zone = get_zone_argument(arguments[0], time_us, !is_to_local);
   }
   return format_timestamp(
       add_time_units(is_to_local ? convert_to_local(time_us, zone) : convert_to_utc(time_us, zone), offset_us,
@@ -206,8 +210,8 @@ Value find_time_bin(Arguments arguments) {
   if (stride_us <= 0)
     throw SqlException(sqlstate::kDatetimeFieldOverflow, "stride must be greater than zero");
   const int64_t time_us = get_time_argument(arguments[1]);
-  const auto remainder_us =
-      static_cast<int64_t>((WideCount{time_us} - get_time_argument(arguments[2])) % stride_us);
+  if (is_infinite_time(time_us)) return format_timestamp(time_us);
+  const int64_t remainder_us = (time_us - require_finite_time(get_time_argument(arguments[2]))) % stride_us;
   return format_timestamp(
       add_time_units(time_us, remainder_us < 0 ? remainder_us + stride_us : remainder_us, -1));
 }
@@ -232,7 +236,8 @@ Value test_overlap(Arguments arguments) {
 
 // The key of a window whose RANGE has an interval as its offset. Takes a value and its type's OID.
 Value count_microseconds(Arguments arguments) {
-  if (arguments[1] != Value(int64_t{get_type_oid(Type::kInterval)})) return get_time_argument(arguments[0]);
+  if (arguments[1] != Value(int64_t{get_type_oid(Type::kInterval)}))
+    return require_finite_time(get_time_argument(arguments[0]));
   return Interval::make_checked(0, 0, get_interval_argument(arguments[0]).get_span_us()).duration_us;
 }
 

@@ -1,5 +1,6 @@
 #include "dialect/functions/row_functions.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -8,6 +9,8 @@
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/syntax/identifiers.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
 
@@ -64,7 +67,8 @@ class PackedReader {
   template <typename Number>
   Number read_number() {
     Number number{};
-    std::memcpy(&number, read_bytes(sizeof number).data(), sizeof number);
+    const std::string_view bytes = read_bytes(sizeof number);
+    std::memcpy(&number, bytes.data(), bytes.size());
     return number;
   }
 
@@ -152,7 +156,26 @@ std::unique_ptr<RowSource> open_numeric_series(Arguments arguments) {
       });
 }
 
+std::unique_ptr<RowSource> open_keywords(std::span<Value> /*arguments*/) {
+  const std::vector<std::string> words = absl::StrSplit(std::string(get_reserved_keywords()), ' ');
+  return make_list_source({words.begin(), words.end()});
+}
+
+// Takes an array of texts such as name=value.
+std::unique_ptr<RowSource> open_options(std::span<Value> arguments) {
+  std::vector<Value> values;
+  for (Value& option : parse_array(get_text_argument(arguments[0]), Type::kText)) {
+    if (is_null(option)) continue;
+    const auto [name, value] = split_once(get_text_argument(option), '=');
+    values.emplace_back(std::string(name));
+    values.push_back(name == get_text_argument(option) ? Value() : Value(std::string(value)));
+  }
+  return make_list_source(std::move(values));
+}
+
 constexpr auto kRowFunctions = std::to_array<RowFunction>({
+    {"keywords", 0, open_keywords},
+    {"options", 1, open_options},
     {"value", 1, open_value, false},
     {"packed_rows", 1, open_packed_rows},
     {"integer_series", 3, open_integer_series},
@@ -162,8 +185,9 @@ constexpr auto kRowFunctions = std::to_array<RowFunction>({
 const RowFunction& get_row_function(const Value& name, size_t argument_count) {
   const auto* text = std::get_if<std::string>(&name);
   PackedReader::check_format(text != nullptr);
-  for (const auto functions : {std::span<const RowFunction>(kRowFunctions), get_array_row_functions(),
-                               get_json_row_functions(), get_time_row_functions()}) {
+  for (const auto functions :
+       {std::span<const RowFunction>(kRowFunctions), get_array_row_functions(), get_string_row_functions(),
+        get_regexp_row_functions(), get_json_row_functions(), get_time_row_functions()}) {
     for (const RowFunction& function : functions) {
       if (function.argument_count == argument_count && *text == function.name) return function;
     }

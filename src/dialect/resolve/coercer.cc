@@ -134,6 +134,7 @@ bool Coercer::needs_session_zone(const Expression& expression, Type target) cons
 void Coercer::convert_to(Expression& expression, const DeclaredType& target, CastContext context) {
   if (target.type == kUnknown) return expose_to_sqlite(expression);
   check_cast(expression, target, context);
+  if (convert_catalog_value(expression, target.type)) return;
   // PostgreSQL casts a CHAR(n) through its output, and the input of these types does not ignore the padding.
   if (target.type == kBytea || target.type == kJson || target.type == kUuid) restore_padding(expression);
   if (target.is_exact) {
@@ -148,6 +149,10 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
       is_text_type(target.type)) {
     cast_to(expression, {kText});
   }
+  // PostgreSQL would fix the time of a definition for ever.
+  if (expression.is_flexible && expression.constant && !is_definition() &&
+      convert_relative_time(expression, target))
+    return;
   if (defers_local_literals_ && expression.is_flexible && expression.constant &&
       is_zone_dependent(kText, target.type))
     return convert_local_literal(expression, target, context);
@@ -252,7 +257,7 @@ void Coercer::convert_to_output(Expression& expression) {
 
 void Coercer::expose_to_sqlite(Expression& expression, RequiredDigits digits) {
   if (expression.type.is_stored_form) return;
-  digits = has_current_rules() ? limit_required_digits(expression, digits) : RequiredDigits::kNone;
+  digits = has_strict_typing() ? limit_required_digits(expression, digits) : RequiredDigits::kNone;
   const ValueType result{
       .declared = {kFloat8}, .typing = Typing::kDynamic, .is_inexact = digits < RequiredDigits::kAllInText};
   // Like a literal in SQLite, '2.0' becomes a double and '2' an integer.

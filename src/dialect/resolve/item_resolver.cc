@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/object_names.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
@@ -55,15 +56,21 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
   // SQLite's * would include its columns.
   const bool has_lowered_source = std::ranges::any_of(
       scope.sources, [](const Source& source) { return source.name.starts_with(kSetAliasPrefix); });
-  for (const Source& source : scope.sources) {
+  // table.* may name a table of an enclosing query, whose columns SQLite finds only one by one.
+  const Scope* owner = &scope;
+  while (item.name && find_by_name(owner->sources, *item.name) == nullptr && owner->parent != nullptr)
+    owner = owner->parent;
+  for (const Source& source : owner->sources) {
     if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
-    const bool may_be_displaced =
-        has_lowered_source || (qualifies_all_names() && outputs.size() != first_index);
+    // SQLite does not know that a column of a system table is hidden.
+    const bool may_be_displaced = has_lowered_source || owner != &scope ||
+                                  (qualifies_all_names() && outputs.size() != first_index) ||
+                                  (!source.columns.empty() && source.columns.back().is_hidden);
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
       expansion_.add_star_column(source.name.size() + column.name.size());
       Expression& reference = make_placeholder({}, source.format_reference(column));
-      refer_to_column(reference, {&scope, &source, &column});
+      refer_to_column(reference, {owner, &source, &column});
       outputs.push_back({column.name, &reference, &item, column.expansion,
                          !column.substitute.empty() || !source.sql_name.empty() || may_be_displaced});
     }
@@ -125,6 +132,7 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
     }
     case ExpressionKind::kFunction:
       if (const std::string name = get_name(expression); name.starts_with(kLoweredCallPrefix)) {
+        if (name == "?field") return unquote_token(cursor_.get_token(expression.operands.back().token_index));
         if (name == "?subscript" || name == "?slice")
           return find_own_name(expression.operands.front(), scope);
         return expression.ordering_terms.empty() && name != "?interval" ? "" : name.substr(1);
@@ -149,7 +157,14 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
 
 std::string Resolver::get_column_name(const Expression& expression, const Scope& scope) const {
   if (std::string name = find_own_name(expression, scope); !name.empty()) return name;
-  const ExpressionKind kind = skip_parentheses(expression).kind;
+  const Expression& inner = skip_parentheses(expression);
+  const ExpressionKind kind = inner.kind;
+  if (kind == ExpressionKind::kFunction && Token{.text = get_name(inner)}.is_any({"?subscript", "?slice"}))
+    return get_column_name(inner.operands.front(), scope);
+  if (const EnumType* type = kind == ExpressionKind::kCast && is_enum_type(expression.get_type())
+                                 ? context_.schema.find_enum(expression.get_type())
+                                 : nullptr)
+    return split_stored_name(context_.schema, type->name).name;
   if (kind == ExpressionKind::kCast) return get_internal_name(expression.type.declared);
   return std::string(kind == ExpressionKind::kSearchedCase || kind == ExpressionKind::kSimpleCase
                          ? "case"

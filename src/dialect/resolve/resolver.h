@@ -24,13 +24,13 @@ struct ResolverContext {
   std::vector<ParameterAssignment> parameter_assignments;
   // See Translation.
   std::vector<Type> argument_types;
+  std::vector<Translation> steps;
   std::string table_definition;
   bool has_outdated_insert = false;
   bool has_index_predicate = false;
-  bool is_skipped = false;
-  std::vector<std::string> dropped_index_names;
+  std::string created_name;
+  bool is_conditional = false;
   std::string added_constraints;
-  std::string reduced_table_sql;
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
@@ -110,7 +110,7 @@ class Resolver {
 
   using JoinColumns = std::array<ColumnMatch, 2>;  // Of the left and the right side.
 
-  bool has_current_rules() const { return coercer_.has_current_rules(); }
+  bool has_strict_typing() const { return coercer_.has_strict_typing(); }
   // Whether the translation must bind the same names after later schema changes.
   bool qualifies_all_names() const { return is_stored_; }
 
@@ -147,8 +147,13 @@ class Resolver {
 
   // composite_resolver.cc
   void resolve_array_value(Expression& array, const Scope& scope);
+  void resolve_row_fields(std::span<Expression> fields, const Scope& scope);
   void resolve_record_value(Expression& row, const Scope& scope);
   bool resolve_whole_row(Expression& reference, std::string_view table_name, const Scope& scope);
+
+  // common_write_resolver.cc
+  // Makes a step of the common table at `index` of `tables`, which a write precedes, follows or defines.
+  void resolve_common_step(std::span<CommonTable> tables, size_t index, const Scope& scope);
 
   // function_table_resolver.cc
   ResolvedColumns resolve_function_table(TableReference& table, const Scope& scope);
@@ -336,6 +341,10 @@ class Resolver {
   void check_name_unreserved(std::string_view name) const;
   Source get_source(const TableReference& table);
   void translate_create_index();
+  std::vector<Expression> parse_index_keys();
+  // Returns the names in INCLUDE.
+  std::vector<std::string> erase_index_options(const Source& table);
+  std::string generate_index_name(const std::string& table, std::vector<std::string> names);
   // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.
   void resolve_immutable(Expression& expression, const std::function<void()>& resolve);
   void translate_create_view();
@@ -348,7 +357,8 @@ class Resolver {
   void translate_columns(TableDefinition& table, Source source);
   void declare_postgres_type(const TableDefinition& table, ColumnDefinition& column);
   void avoid_numeric_affinity(ColumnDefinition& column);
-  void translate_column_type(std::string_view table, const ColumnDefinition& column, bool is_in_primary_key);
+  void translate_column_type(const std::string& table, const ColumnDefinition& column,
+                             bool is_in_primary_key);
   void translate_default(ColumnDefinition& column);
 
   ResolverContext& context_;

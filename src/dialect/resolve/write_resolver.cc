@@ -2,8 +2,9 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
-#include "dialect/catalog/catalog_model.h"
+#include "dialect/catalog/object_names.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/stored_table.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
@@ -20,7 +21,8 @@ void check_identity_values(std::span<const TableColumn> targets, std::span<const
     if (targets[index].default_expression.empty() ||
         (index < values.size() && values[index].kind == ExpressionKind::kDefault))
       continue;
-    if (const auto sequence = find_column_sequence("", targets[index]); sequence && sequence->is_always) {
+    if (const auto sequence = find_column_sequence("", "", targets[index].default_expression);
+        sequence && sequence->is_always) {
       throw SqlException(Error{.sqlstate = sqlstate::kGeneratedAlways,
                                .message = fmt::format("column {} is GENERATED ALWAYS, and takes only DEFAULT",
                                                       quote_for_message(targets[index].name)),
@@ -179,7 +181,8 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   Scope statement_scope{.parent = &outer};
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
-  Source target{write.target.alias.empty() ? write.target.name : write.target.alias, get_columns(table)};
+  Source target{write.target.get_visible_name(), get_columns(table)};
+  if (write.target.alias.empty() && target.name != write.target.name) target.sql_name = write.target.name;
   if (write.is_delete && !write.block.tables.empty()) lower_delete_using(write, target, cursor_);
   // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.
   if (write.is_delete && !write.target.alias.empty() && !write.block.items.empty()) {
@@ -199,7 +202,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   for (Expression& condition : write.block.conditions) resolve_condition(condition, scope, "WHERE");
   for (Expression& key : write.block.terms) {
     resolve_expression(key, scope);
-    coercer_.make_comparable(key);
+    coercer_.make_equatable(key);
   }
   resolve_ordering(write.block, scope);
   scope.progress.clause = Clause::kOther;
@@ -211,32 +214,32 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
 // Replaces each ON CONSTRAINT with the columns of the key that has that name in the catalog.
 void Resolver::resolve_conflict_targets(const Write& write, const Table& table) {
   if (write.constraint_targets.empty() || !context_.schema.is_checked_by_sqlite()) return;
-  std::vector<SchemaObject> objects = context_.schema.list_objects();
-  std::erase_if(objects, [&](const SchemaObject& object) {
-    return !equals_ignoring_case(object.table_name, table.name);
-  });
-  std::vector<CatalogClass> classes = load_catalog_classes(context_.schema, objects);
-  std::erase_if(classes, [](const CatalogClass& entry) { return entry.constraint_type.empty(); });
+  StoredTable definition;
+  for (const SchemaObject& object : context_.schema.list_objects()) {
+    if (object.type == "table" && equals_ignoring_case(object.name, table.name))
+      definition = parse_stored_table(object.sql);
+  }
+  name_constraints(definition, split_stored_name(context_.schema, definition.name).name);
+  std::vector<StoredConstraint>& keys = definition.constraints;
+  std::erase_if(keys, [](const StoredConstraint& constraint) { return !constraint.is_key(); });
   for (const TokenRange range : write.constraint_targets) {
     const Token& token = cursor_.get_token(range.end - 1);
     const std::string name = token.kind == TokenKind::kWord ? to_lower(token.text) : unquote_token(token);
-    const bool has_exact_match = std::ranges::count(classes, name, &CatalogClass::name) != 0;
-    const auto has_name = [&](const CatalogClass& entry) {
+    const bool has_exact_match = std::ranges::count(keys, name, &StoredConstraint::name) != 0;
+    const auto has_name = [&](const StoredConstraint& entry) {
       return has_exact_match ? entry.name == name : equals_ignoring_case(entry.name, name);
     };
-    if (std::ranges::count_if(classes, has_name) > 1) {
+    if (std::ranges::count_if(keys, has_name) > 1) {
       cursor_.throw_unsupported(range.end - 1, "ON CONSTRAINT with a name that matches several keys",
                                 "List the columns of the key.");
     }
-    const auto key = std::ranges::find_if(classes, has_name);
-    if (key == classes.end()) {
+    const auto key = std::ranges::find_if(keys, has_name);
+    if (key == keys.end()) {
       cursor_.throw_error(range.end - 1, sqlstate::kUndefinedObject,
                           fmt::format("table {} has no primary key or unique constraint {}",
                                       quote_for_message(table.name), quote_for_message(name)));
     }
-    std::vector<std::string> column_names;
-    std::ranges::transform(key->columns, std::back_inserter(column_names), &CatalogColumn::name);
-    rewriter_.replace_range(range, fmt::format("({})", quote_identifiers(column_names)));
+    rewriter_.replace_range(range, fmt::format("({})", quote_identifiers(key->columns)));
   }
 }
 
@@ -257,14 +260,14 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
     if (value_count > targets.size() && !context_.schema.is_checked_by_sqlite())
       throw SqlException(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
     const bool omits_columns =
-        value_count < targets.size() && may_omit_columns(table, value_count) && has_current_rules();
+        value_count < targets.size() && may_omit_columns(table, value_count) && has_strict_typing();
     if (omits_columns) targets.resize(value_count);
     if (omits_columns || qualifies_all_names()) write_column_list(write, targets);
   }
   if (is_values) {
     for (std::vector<Expression>& row : first_block.rows) {
       if (!write.overrides_identity) check_identity_values(targets, row);
-      if (write.columns.empty() && has_current_rules()) check_generated_position(cursor_, table, row);
+      if (write.columns.empty() && has_strict_typing()) check_generated_position(cursor_, table, row);
       context_.has_outdated_insert |= is_stored_ && write.columns.empty() && row.size() != targets.size();
       resolve_row(row, scope);
       assign_row(row, targets);
@@ -273,7 +276,7 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
   }
   if (!write.overrides_identity) check_identity_values(targets, {});
   assign_query(source, fields, targets, RowCount::kAnyInserted);
-  if (is_stored_ && has_current_rules()) add_null_key_marker(cursor_, rewriter_, write, targets);
+  if (is_stored_ && has_strict_typing()) add_null_key_marker(cursor_, rewriter_, write, targets);
   context_.has_outdated_insert |=
       is_stored_ && write.columns.empty() && is_insert_outdated(source, fields, targets.size());
   refuse_omitted_key(cursor_, rewriter_, write, table, targets);
@@ -295,7 +298,7 @@ ResolvedColumns Resolver::resolve_returning(Write& write, const Scope& scope) {
   for (OutputColumn& output : resolve_items(write.block.items, returning_scope))
     columns.push_back({std::move(output.name), output.expression->type});
   for (const ResultItem& item : write.block.items) {
-    if (!is_star(item) || !item.name || !has_current_rules()) continue;
+    if (!is_star(item) || !item.name || !has_strict_typing()) continue;
     if (find_by_name(sources, *item.name)->is_unreadable) {
       cursor_.throw_unsupported(item.range.begin, "a table of UPDATE's FROM clause in RETURNING",
                                 "Read its columns in subqueries.");
@@ -365,7 +368,7 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
     const TableColumn* column = find_target_column(table, name);
     // SQLite would write the INTEGER PRIMARY KEY, without that column's checks.
     const auto is_rowid = [](const TableColumn& other) { return !other.rowid_table.empty(); };
-    if (column == nullptr && has_current_rules() &&
+    if (column == nullptr && has_strict_typing() &&
         (equals_ignoring_case(name, "oid") || std::ranges::any_of(table.columns, is_rowid) ||
          !context_.schema.is_checked_by_sqlite())) {
       throw SqlException(sqlstate::kUndefinedColumn,
@@ -405,7 +408,7 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
     const TableColumn* target = row.size() == targets.size() ? &targets[index] : nullptr;
     if (value.kind == ExpressionKind::kDefault) {
       const bool has_default = target != nullptr && !target->default_expression.empty() &&
-                               (target->rowid_table.empty() || !has_current_rules() ||
+                               (target->rowid_table.empty() || !has_strict_typing() ||
                                 !has_autoincrement_key(context_.schema, target->rowid_table));
       const bool needs_key = target != nullptr && !target->rowid_table.empty() && !target->is_assigned_key;
       rewriter_.replace_range(value.range, needs_key     ? format_null_key_error(*target)
@@ -422,7 +425,7 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       if (auto [prefix, suffix] = format_null_key_check(*target);
           may_be_null && !prefix.empty() &&
           (!is_stored_ || !target->is_assigned_key ||
-           (has_current_rules() && !may_omit_key(cursor_, &value))))
+           (has_strict_typing() && !may_omit_key(cursor_, &value))))
         rewriter_.wrap_range(value.range, std::move(prefix), std::move(suffix));
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
@@ -448,7 +451,7 @@ void Resolver::assign_query(const Query& query, std::span<Expression* const> fie
     auto [prefix, suffix] = format_null_key_check(targets[index]);
     if (prefix.empty()) continue;
     if (is_stored_) {
-      if (!has_current_rules() || std::ranges::any_of(query.blocks, has_star_item) ||
+      if (!has_strict_typing() || std::ranges::any_of(query.blocks, has_star_item) ||
           (targets[index].is_assigned_key && may_omit_key(cursor_, query, index, fields.size())))
         continue;
     }

@@ -141,6 +141,10 @@ void Parser::parse_function_table(TableReference& table) {
   table.name = to_lower(unquote_token(cursor_.get_token(first.token_index)));
   table.has_ordinality = cursor_.accept_sequence({"WITH", "ORDINALITY"});
   table.name_range = cursor_.get_range_from(begin);
+  if (table.calls.size() == 1 && first.operands.size() == 1 && !table.has_ordinality &&
+      Token{.text = table.name}.is_any(
+          {"json_to_record", "jsonb_to_record", "json_to_recordset", "jsonb_to_recordset"}))
+    return parse_record_definition(table);
   if (table.name != "unnest" || table.calls.size() > 1 || first.operands.size() < 2) return;
   std::vector<std::string_view> arrays;
   arrays.reserve(first.operands.size());
@@ -173,9 +177,13 @@ TableReference Parser::parse_table_name() {
   TableReference table{.name = cursor_.read_name()};
   if (cursor_.accept_token(".")) {
     table.schema = to_lower(table.name);
-    if (table.schema == "public" || table.schema == "main")
-      rewriter_.erase_range(cursor_.get_range_from(begin));
-    table.name = cursor_.read_name();
+    const Token schema{.text = table.schema};
+    if (schema.is_any({"public", "main"})) rewriter_.erase_range(cursor_.get_range_from(begin));
+    if (!schema.is_any({"public", "main", "pg_catalog", "information_schema"}))
+      table.schema_prefix_size = table.name.size() + 1;
+    table.name = (table.name + ".").substr(0, table.schema_prefix_size) + cursor_.read_name();
+    if (table.schema_prefix_size != 0)
+      rewriter_.replace_range(cursor_.get_range_from(begin), quote_identifier(table.name));
   }
   table.name_range = cursor_.get_range_from(begin);
   return table;

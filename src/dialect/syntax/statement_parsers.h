@@ -14,6 +14,7 @@ bool parse_copy_statement(TokenCursor& cursor, ParsedStatement& statement);
 
 // Sets the kind and verb of the query or DML statement at the cursor, and consumes it.
 bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement);
+bool parse_cursor_statement(TokenCursor& cursor, ParsedStatement& statement);
 
 // Reads a parameter or a literal, with an optional cast and parentheses. Returns nothing at any other token.
 std::optional<Operand> read_operand(TokenCursor& cursor);
@@ -23,5 +24,11 @@ bool read_command_option(TokenCursor& cursor, ParsedStatement& statement);
 
 // Reads a table's or procedure's name, and drops the qualifier `public` or `main`.
 std::string read_object_name(TokenCursor& cursor);
+
+// PREPARE and EXECUTE.
+bool parse_prepare_statement(TokenCursor& cursor, ParsedStatement& statement);
+
+// Consumes any WITH (fillfactor = 70, ...). Such parameters tune PostgreSQL's storage, and change no result.
+TokenRange skip_storage_parameters(TokenCursor& cursor);
 
 }  // namespace quorate::sql

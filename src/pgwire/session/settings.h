@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/priority.h"
+#include "dialect/types/interval_style.h"
 
 namespace quorate::pgwire {
 
@@ -27,6 +28,7 @@ struct SettingValues {
   std::chrono::milliseconds lock_timeout{0};
   std::chrono::milliseconds tcp_user_timeout{0};
   std::chrono::milliseconds idle_in_transaction_timeout = limits::kDefaultIdleInTransactionTimeout;
+  sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;
   bool is_read_only_by_default = false;
   std::optional<bool> is_transaction_read_only;
   // The text of each setting that has been set, by its name in lower case.
@@ -53,7 +55,7 @@ class Settings {
 
   // Returns the name as PostgreSQL capitalizes it, and the value. The caller answers kCommitIndexSetting.
   std::optional<std::pair<std::string, std::string>> find(std::string_view name) const;
-  NameValuePairs list_all() const;
+  NameValuePairs list_all(bool includes_custom = false) const;
 
   // Resets the setting if `value` is absent.
   void set(std::string_view name, std::optional<std::string_view> value, bool is_local);
