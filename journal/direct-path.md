@@ -41,6 +41,9 @@ It ran against e1da65a, on a shared 2.1 GHz Xeon. The figures are a follower's Â
 | new pages | from the allocator | from the chain that SQLite's freelist uses | The first trunk is reserved when SQLite reads page 1, which a cold connection does earlier. One chain makes the order of use independent of that. |
 | changed rows | a second copy of the observer | one `RowObserver::observe_change` for both | It also gives the direct path multi-row upserts, which need the `ChangeTracker`. |
 
+Ephemeral tables and sorters are b-trees in private pages, so the cursor's code serves them. A first version had only a list of rows, for `RETURNING`.
+It left 10 to 55% of the differential test's statements to SQLite, mostly for the work queue of foreign key actions. Apart from one deliberate query, 1 to 5% remain.
+
 A reference count on every view was the simpler design for cold pages. It was not built: each worker would write to the root pages' cache lines a dozen times a command.
 
 A `Program` counts in the plan cache's memory, and the arena in the working memory. The undo copies are limited to 64 pages, and the recorded calls to 1 MiB.

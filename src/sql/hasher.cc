@@ -13,8 +13,9 @@ void Hasher::add_result(const StatementResult& result) {
 }
 
 Digest Hasher::get_digest() const {
+  const std::string_view bytes = buffer_.get_bytes();
   XXH128_canonical_t canonical;
-  XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.get_bytes().data(), buffer_.get_size()));
+  XXH128_canonicalFromHash(&canonical, XXH3_128bits(bytes.data(), bytes.size()));
   return std::bit_cast<Digest>(canonical);
 }
 

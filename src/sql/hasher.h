@@ -19,7 +19,8 @@ class Hasher {
   }
   // Adds the values of `other` without encoding them again. Both together must have under kChunkBytes.
   void add_values_of(const Hasher& other) {
-    buffer_.append(other.buffer_.get_bytes().data(), other.buffer_.get_size());
+    const std::string_view bytes = other.buffer_.get_bytes();
+    buffer_.append(bytes.data(), bytes.size());
   }
 
   void add_result(const StatementResult& result);

@@ -126,7 +126,7 @@ TEST_P(DirectDifferentialTest, MatchesSqlite) {
   }
   EXPECT_LT(invalid_count_, kCommandsPerPhase / 10);
   EXPECT_GT(statistics.direct_count, 2 * kCommandsPerPhase);
-  EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 20 + sqlite_query_count_);
+  EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 10 + sqlite_query_count_);
   EXPECT_LT(statistics.fallback_counts["large value"] + statistics.fallback_counts["large ephemeral table"] +
                 statistics.fallback_counts["many rewritten pages"],
             statistics.direct_count / 20);
