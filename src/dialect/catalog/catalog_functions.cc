@@ -93,6 +93,7 @@ Value get_procedure_arguments(Context context, Arguments arguments) {
   for (const auto& [entry, details] : context.catalog.get_procedures()) {
     if (entry.oid != get_integer_argument(arguments[0])) continue;
     std::vector<std::string> parameters;
+    parameters.reserve(details.parameters.size());
     for (const auto& [name, type] : details.parameters)
       parameters.push_back(fmt::format("IN {} {}", format_identifier(name), format_type_name({type.type})));
     return fmt::to_string(fmt::join(parameters, ", "));

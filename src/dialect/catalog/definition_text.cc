@@ -97,7 +97,7 @@ std::string enclose_expression(const std::string& expression) {
 }
 
 std::string format_default(Schema& schema, std::string_view source, const DeclaredType& type) {
-  const std::string text = normalize_expression(remove_public_schema(source));
+  std::string text = normalize_expression(remove_public_schema(source));
   TokenCursor cursor(text);
   const Token first = cursor.peek_token();
   const uint32_t token_count = cursor.get_token_count();

@@ -70,6 +70,7 @@ const SystemTable* find_system_table(std::string_view schema_name, std::string_v
 
 std::string format_system_query(const SystemTable& table) {
   std::vector<std::string> items;
+  items.reserve(table.table.columns.size());
   for (const TableColumn& column : table.table.columns)
     items.push_back(fmt::format("c{} AS {}", items.size(), quote_identifier(column.name)));
   return fmt::format("SELECT {} FROM {}({})", fmt::join(items, ", "), kSystemRowsModule,

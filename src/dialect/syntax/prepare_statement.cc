@@ -61,7 +61,8 @@ std::string substitute_parameters(std::string_view text, std::span<const Type> t
     std::string value = "(" + arguments[parameter_index] + ")";
     if (type != Type::kUnknown && !is_enum_type(type))
       value = fmt::format("({}::{})", value, type == Type::kChar ? "bpchar" : format_type_name({type}));
-    if ((total_bytes += value.size()) > limits::kMaxTranslationBytes) {
+    total_bytes += value.size();
+    if (total_bytes > limits::kMaxTranslationBytes) {
       throw SqlException(
           sqlstate::kProgramLimitExceeded,
           fmt::format("the arguments of EXECUTE exceed the limit of {} bytes", limits::kMaxTranslationBytes));
