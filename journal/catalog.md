@@ -21,3 +21,13 @@ after each `ADD COLUMN`, which would otherwise rewrite the table.
 `ORDER BY`, `<` and `min` apply. The price is that an index serves no range, and that a label cannot be renamed.
 
 **A schema is a prefix of the name.** SQLite's own schemas are separate files.
+
+## Found by comparing random schema changes with PostgreSQL
+
+- SQLite finds an object's rows in `sqlite_schema` by the name in its text, with its case. A rewritten `CREATE VIEW Early` that said `early` left
+  its row behind after `DROP`. Rewritten texts keep the spelling.
+- A second foreign key on the same columns was taken for the first, and so not checked.
+- A change of type kept the old scale in a numeric default.
+
+`ANALYZE` also visited tables in an order that followed `malloc_usable_size`. That is constant with jemalloc, which the server uses, but varied in the
+unit tests, with glibc. [A patch](../patches/sqlite/hash-table-size.patch) removes the dependency.

@@ -190,15 +190,18 @@ class TypeChange {
       set_sequence_options(*identity, {type.type, get_sequence_options(*identity).start});
       context_.schema.get_store().update_entry(*identity);
     } else if (!column.default_sql.empty()) {
-      // As in PostgreSQL, the default has the old type, and needs an assignment cast from it.
+      // As in PostgreSQL, a string has the old type, and any other default keeps its own.
       const TimeZoneScope time_zone(get_source_zone(column_));
       const DeclaredType old_type =
           find_by_name(context_.schema.find_table(table_.name)->columns, column_.name)->type;
       const std::string source = get_source(column_, column.default_sql);
-      const std::string value =
-          old_type.type == Type::kUnknown
-              ? source
-              : fmt::format("CAST(({}\n) AS {})", source, format_written_type(context_.schema, old_type));
+      const std::string expression = normalize_expression(source);
+      const TokenCursor cursor(expression);
+      const bool is_string = cursor.get_token_count() == 1 && cursor.peek_token().kind == TokenKind::kString;
+      const std::string value = old_type.type == Type::kUnknown || !is_string
+                                    ? fmt::format("({}\n)", source)
+                                    : fmt::format("CAST(({}\n) AS {})", source,
+                                                  format_written_type(context_.schema, {old_type.type}));
       replace_default(column, column_,
                       translate_column(context_, table_.name, fmt::format("{} DEFAULT {}", type_text, value))
                           .default_sql);

@@ -144,7 +144,11 @@ void check_added_column(TransactionContext& context, const SchemaObject& old_tab
 void check_foreign_keys(TransactionContext& context, const std::string& table,
                         std::span<const ForeignKey> earlier_keys) {
   for (const ForeignKey& key : context.schema.get_traits(table).foreign_keys) {
-    if (std::ranges::count(earlier_keys, key.columns, &ForeignKey::columns) != 0) continue;
+    const auto is_key = [&](const ForeignKey& other) {
+      return other.columns == key.columns && other.parent == key.parent &&
+             other.parent_columns == key.parent_columns;
+    };
+    if (std::ranges::any_of(earlier_keys, is_key)) continue;
     const Table* parent = context.schema.find_table(key.parent);
     if (parent == nullptr)
       throw SqlException(sqlstate::kUndefinedTable,

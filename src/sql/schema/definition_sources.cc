@@ -234,7 +234,10 @@ void replace_view(TransactionContext& context, const SchemaObject& view, const s
     return parse_view_summary(context.schema.find_table(view.name)->view_sql).value_or(ViewSummary()).columns;
   };
   const ResolvedColumns old_columns = list_columns();
-  store_definition(context, view, translate_generated_definition(context, text).text);
+  // SQLite compares the name in the text with sqlite_schema.tbl_name, with its case.
+  const std::string sql = translate_generated_definition(context, text).text;
+  const std::string name(TokenCursor(view.sql).get_token(2).text);
+  store_definition(context, view, apply_text_edits(TokenCursor(sql), {{{2, 3}, name}}));
   check_new_object(context, view);
   // The translations of its readers rely on these properties.
   const auto get_properties = [](const ResolvedColumn& column) {

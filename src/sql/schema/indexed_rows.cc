@@ -26,8 +26,9 @@ const std::vector<uint32_t>& IndexedRows::get_order(int column) {
   if (!is_new) return entry->second;
   std::iota(entry->second.begin(), entry->second.end(), 0);
   if (column != kUnsorted)
-    std::ranges::stable_sort(entry->second, {},
-                             [&](uint32_t index) { return make_search_key(get_value(index, column)); });
+    std::ranges::sort(entry->second, {}, [&](uint32_t index) {
+      return std::pair(make_search_key(get_value(index, column)), index);
+    });
   return entry->second;
 }
 

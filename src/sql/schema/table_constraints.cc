@@ -28,6 +28,10 @@ void check_table_compiles(TransactionContext& context, StoredTable table, const 
     if (added.is_key() && parse_declared_type(column->type_sql).type == Type::kJson)
       throw SqlException(sqlstate::kUndefinedObject,
                          "type json has no comparison operator, and cannot be in a key");
+    if (!column->generated_sql.empty() &&
+        (added.update_action == "CASCADE" || added.update_action.starts_with("SET") ||
+         added.delete_action.starts_with("SET")))
+      throw SqlException(sqlstate::kSyntaxError, "a foreign key's action cannot set a generated column");
   }
   table.name = "quorate_checked_table";
   // A check may name its table.
