@@ -34,4 +34,15 @@ That is 27. The first run caught only 23 of 30, and the misses taught this:
 - Two bugs were in the handling of REAL affinity, which no new column has. That code is deleted, and SQLite does the work.
 - Random statements reach neither a payload of exactly the largest local size, nor a conversion that the translator has not already made. `DirectDifferentialFormatTest` enumerates both.
 
-The tests found no wrong result in the direct path itself. Reading found one fault after a merge: a fallback dropped the lock probe, so the repeated statement locked no row.
+## What the tests missed
+
+All planted bugs were in statements that the generator writes. These real ones were not, and other testers (models) or reading found them. Each now has a test.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A window with `PARTITION BY` looped for ever, past its timeout. | Return addresses were one above SQLite's, but its code generator also loads them with `Integer`. So does a `LEFT JOIN` on an `OR`. | They are SQLite's now, and `Goto` and `Return` count towards the interrupt check. |
+| A fallback after an `IN` list aborted the process. | `IfNoHope` was skipped as a mere optimization, which changed the calls of `now()`. | It is implemented. Calls that differ give XX000. |
+| After one timeout, cached statements failed with XX000. | Only `sqlite3_step` cleared SQLite's interrupt flag. | `sqlite3_run_instruction` does too. |
+| A statement that fell back locked no row. | The observer's restart dropped the lock probe. | It keeps it. |
+
+The lesson of the first two: copy an opcode's meaning exactly, even where another form seems equal.

@@ -5,8 +5,8 @@
 #include <exception>
 #include <utility>
 
-#include "base/check.h"
 #include "base/error.h"
+#include "base/sqlstate.h"
 #include "dialect/memory_size.h"
 #include "dialect/types/value.h"
 
@@ -34,7 +34,8 @@ class CallJournal {
   bool has_unreplayed_call() const { return unreplayed_count_ != 0; }
   Value replay_call(const void* function) {
     Call& call = calls_[calls_.size() - unreplayed_count_--];
-    QUORATE_CHECK(call.function == function);
+    if (call.function != function)
+      throw SqlException(sqlstate::kInternalError, "the two runs of a statement call different functions");
     if (call.error) std::rethrow_exception(call.error);
     return std::move(call.result);
   }

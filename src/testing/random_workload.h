@@ -254,6 +254,13 @@ class RandomWorkload {
       add_template(Purpose::kDelete, table, pattern);
     for (const char* pattern :
          {"SELECT * FROM %t WHERE k = %k",
+          "SELECT first_value(%c) OVER (PARTITION BY j ORDER BY k), row_number() OVER (PARTITION BY j ORDER "
+          "BY k) FROM %t WHERE k BETWEEN %k AND %K + 40",
+          "SELECT DISTINCT ON (j) j, k FROM %t WHERE k BETWEEN %k AND %K + 40 ORDER BY j, k DESC",
+          "SELECT a.k, b.k, random() = 0 FROM %t a LEFT JOIN %o b ON b.k = a.k + 1 OR b.parent = a.k WHERE "
+          "a.k BETWEEN %k AND %K + 8",
+          "SELECT a.k, b.j FROM %t a LEFT JOIN %o b ON b.k = a.k AND b.j IN (1, 2, %j) AND random() <> 0 "
+          "WHERE a.k BETWEEN %k AND %K + 8",
           "SELECT %i < %v, %e FROM %t WHERE k BETWEEN %k AND %K + 200",
           "SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 60 ORDER BY %C",
           "SELECT k, %c FROM %t WHERE k BETWEEN %k AND %K + 90 ORDER BY %C DESC, j LIMIT 7 OFFSET %j",

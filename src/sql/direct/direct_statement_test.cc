@@ -101,6 +101,43 @@ TEST_F(DirectStatementTest, FallbackRepeatsNoSideEffect) {
   EXPECT_EQ(database_.read("SELECT id, length(note) FROM t"), "1|4;2|5;3|300000");
 }
 
+// SQLite skips the rest of an IN list once the key's prefix proves absent, and so the calls for those values.
+TEST_F(DirectStatementTest, CallsTheSameFunctionsAsSqliteAfterAnInList) {
+  database_.run_all({"CREATE TABLE tokens (user_id BIGINT, kind BIGINT, expires_at TIMESTAMPTZ)",
+                     "CREATE INDEX tokens_by_user ON tokens (user_id, kind, expires_at)",
+                     "INSERT INTO tokens VALUES (1, 1, now()), (1, 3, '2030-01-01'), (3, 1, now())"});
+  const std::string query =
+      "SELECT count(*) FROM tokens WHERE user_id = $1 AND kind IN (1, 2, 3) AND expires_at > now()";
+  EXPECT_EQ(count_direct_statements(
+                [&] { EXPECT_EQ(database_.read(query, {1}) + database_.read(query, {2}), "10"); }),
+            2);
+  EXPECT_EQ(database_.read("SELECT (" + query + "), fail('no')", {2}), sqlstate::kRaiseException);
+}
+
+// In both, an Integer instruction loads the address to which a subroutine returns.
+TEST_F(DirectStatementTest, ReturnsToAnAddressThatIsAConstant) {
+  database_.run_all({"CREATE TABLE t (id BIGINT PRIMARY KEY, part BIGINT)",
+                     "CREATE INDEX t_by_part ON t (part)", "INSERT INTO t VALUES (1, 5), (2, 5), (3, 6)"});
+  const auto read_all = [&] {
+    EXPECT_EQ(database_.read("SELECT first_value(id) OVER (PARTITION BY part ORDER BY id) FROM t"), "1;1;3");
+    EXPECT_EQ(database_.read(
+                  "SELECT a.id, b.id FROM t a LEFT JOIN t b ON b.id = a.id + 2 OR b.part = a.id ORDER BY 1"),
+              "1|3;2|NULL;3|NULL");
+  };
+  EXPECT_EQ(count_direct_statements(read_all), 2);
+}
+
+TEST_F(DirectStatementTest, InterruptOfAnEarlierStatementHasExpired) {
+  create_numbers(20'000);
+  set_mode(Mode::kOn);
+  const std::string query = "SELECT id / 2.0::float8, note || 'x' IS NULL FROM numbers WHERE id = 1";
+  ASSERT_EQ(database_.read(query), "0.5|0");
+  database_.environment.on_interrupt_check = [] { throw SqlException(sqlstate::kQueryCanceled, "canceled"); };
+  ASSERT_EQ(database_.read("SELECT count(*) FROM numbers"), sqlstate::kQueryCanceled);
+  database_.environment.on_interrupt_check = nullptr;
+  EXPECT_EQ(count_direct_statements([&] { EXPECT_EQ(database_.read(query), "0.5|0"); }), 1);
+}
+
 TEST_F(DirectStatementTest, FallbackStillLocksChangedRows) {
   create_numbers(2);
   LockProbe probe({std::make_shared<HeldLocks>(), std::make_shared<LockSet>(), /*locks_changed_rows=*/true});

@@ -171,6 +171,9 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
     const auto jump_if = [&](bool condition) {
       if (condition) next = instructions + p2;
     };
+    const auto get_frame_start = [&] {
+      return instructions + program_.frames[instruction.frame_index].first_address;
+    };
     switch (instruction.opcode) {
       case kNoop:
         break;
@@ -186,14 +189,16 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         if (violation_counts[0] != 0 || violation_counts[1] != 0) fall_back("foreign key");
         return;
       case kGoto:
+        count_work();
         jump_if(true);
         break;
       case kGosub:
-        registers[p1] = make_integer_datum(next - instructions);
+        registers[p1] = make_integer_datum(&instruction - get_frame_start());
         jump_if(true);
         break;
       case kReturn:
-        if (registers[p1].is_integer()) next = instructions + registers[p1].integer;
+        count_work();
+        if (registers[p1].is_integer()) next = get_frame_start() + registers[p1].integer + 1;
         break;
       case kInitCoroutine:
         registers[p1] = make_integer_datum(p3);
@@ -385,10 +390,17 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         if (registers[p1].type == DatumType::kOpaque) run_on_sqlite(instruction, {{p1}}, {});
         break;
 
-      case kOpen:
-        start_move(p1).tree.open_tree(pages_, p2, get_order(instruction), instruction.flags != 0);
-        cursors_[p1].is_open = cursors_[p1].has_null_row = true;
+      case kOpen: {
+        Cursor& cursor = cursors_[p1];
+        cursor.forget_row();
+        if (instruction.count == 0 || !cursor.is_open ||
+            cursor.tree.get_root() != static_cast<PageNumber>(p2)) {
+          cursor.is_open = cursor.has_null_row = true;
+          cursor.matched_field_count = 0;
+        }
+        cursor.tree.open_tree(pages_, p2, get_order(instruction), instruction.flags != 0);
         break;
+      }
       case kClose:
         close_cursors(p1, 1);
         break;
@@ -439,6 +451,16 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
       case kNoConflict:
         jump_if(seek_key(instruction));
         break;
+      case kIfNoHope:
+        if (cursors_[p1].matched_field_count >= instruction.count) break;
+        jump_if(seek_key(instruction));
+        if (!cursors_[p1].has_null_row) cursors_[p1].matched_field_count = instruction.count;
+        break;
+      case kSeekHit: {
+        int& count = cursors_[p1].matched_field_count;
+        count = count < p2 ? p2 : std::min(count, p3);
+        break;
+      }
       case kDeferredSeek:
         if (Datum rowid = read_index_rowid(cursors_[p1]); !rowid.is_null())
           start_move(p3).deferred_rowid = rowid.integer;

@@ -50,6 +50,7 @@ class Interpreter {
     std::optional<int64_t> deferred_rowid;
     BtreeCursor tree;
     int64_t sequence_number = 0;
+    int matched_field_count = 0;    // Of a key prefix that is known to exist. It is SQLite's seekHit.
     PageNumber temporary_root = 0;  // Of an ephemeral table that no other cursor uses.
   };
   // Holds ephemeral tables. They never reach the store.

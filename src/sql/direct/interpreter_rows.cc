@@ -119,6 +119,7 @@ void Interpreter::read_row_data(const Instruction& instruction) {
 void Interpreter::close_cursors(int first_index, int count) {
   for (Cursor& cursor : std::span(cursors_ + first_index, count)) {
     cursor.is_open = cursor.has_null_row = false;
+    cursor.matched_field_count = 0;
     cursor.forget_row();
     cursor.tree.close_tree();
   }

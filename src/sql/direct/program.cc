@@ -25,9 +25,9 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"Explain", {kNoop}},
       {"Transaction", {kNoop}},
       {"Trace", {kNoop}},
-      // These only skip searches that would find nothing.
-      {"SeekHit", {kNoop}},
-      {"IfNoHope", {kNoop}},
+      {"SeekHit", {kSeekHit, "c.."}},
+      {"IfNoHope", {kIfNoHope, "car"}},
+      // See adapt_register_operands.
       {"FilterAdd", {kNoop}},
       {"Filter", {kNoop}},
       {"Init", {kGoto, ".a."}},
@@ -111,7 +111,7 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"AggFinal", {kUnaryOnSqlite, "r.."}},
       {"OpenRead", {kOpen, "c.."}},
       {"OpenWrite", {kOpen, "c.."}},
-      {"ReopenIdx", {kOpen, "c.."}},
+      {"ReopenIdx", {kOpen, "c..", 1}},
       {"OpenEphemeral", {kOpenEphemeral, "c.."}},
       {"SorterOpen", {kOpenEphemeral, "c.."}},
       {"OpenDup", {kOpenDup, "c.."}},
@@ -285,9 +285,11 @@ class Translator {
     using enum Opcode;
     switch (instruction.opcode) {
       case kNoop:
-        // The filter of a join also skips the loops in between, which may call functions.
-        return !source.is("Filter") ||
-               std::string_view(read_neighbor(scope, source, 1).opcode).ends_with("Found");
+        // Without a filter, the path must still call the same functions as SQLite. So a filter may spare only
+        // the search that follows it.
+        if (!source.is("Filter")) return true;
+        return read_neighbor(scope, source, 1).opcode == std::string_view("NotFound") &&
+               read_neighbor(scope, source, 1).p2 == source.p2;
       case kHalt:
         instruction.opcode = source.p1 != 0 ? kFail : scope.depth == 0 ? kHalt : kReturnFromTrigger;
         instruction.count = source.p2 == kIgnoreAction;
@@ -362,6 +364,7 @@ class Translator {
       case kFound:
       case kNotFound:
       case kNoConflict:
+      case kIfNoHope:
       case kIdxInsert:
         instruction.count = source.get_p4_integer();
         return instruction.opcode != kIdxInsert || (source.p5 & kIsPreformatted) == 0;

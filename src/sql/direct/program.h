@@ -17,7 +17,8 @@ enum class Opcode : uint8_t {
   kHalt,
   kHaltIfNull,
   kGoto,
-  kGosub,
+  kGosub,  // As in SQLite, the register holds the Gosub's own address in its Frame. An Integer may load one
+           // too.
   kReturn,
   kInitCoroutine,
   kYield,
@@ -75,7 +76,7 @@ enum class Opcode : uint8_t {
   kCountFinal,
   kSumFinal,
 
-  kOpen,  // `object` is a KeyOrder, and `flags` is 1 for OpenWrite.
+  kOpen,  // `object` is a KeyOrder, and `flags` is 1 for OpenWrite. `count` is 1 for ReopenIdx.
   kClose,
   kNullRow,
   kIfNullRow,
@@ -93,6 +94,8 @@ enum class Opcode : uint8_t {
   kFound,
   kNotFound,
   kNoConflict,
+  kIfNoHope,
+  kSeekHit,
   kDeferredSeek,
   kFinishSeek,
   kColumn,
