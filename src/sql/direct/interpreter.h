@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/check.h"
 #include "sql/direct/arena.h"
 #include "sql/direct/btree_cursor.h"
 #include "sql/direct/program.h"
