@@ -5,6 +5,8 @@
 #include <map>
 #include <optional>
 
+#include "dialect/catalog/source_text.h"
+#include "dialect/catalog/stored_table.h"
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/functions.h"
 #include "dialect/syntax/rewriter.h"
@@ -206,19 +208,21 @@ std::string remove_key_collations(std::string_view index_text) {
 }
 
 std::string restore_plain_types(std::string_view text) {
-  const TokenCursor cursor(text);
-  std::string definition;
-  for (uint32_t index = 2; index + 2 <= cursor.get_token_count(); ++index) {
-    const std::string_view type_name = cursor.get_text({index, index + 2});
-    if (!cursor.get_token(index - 2).is_any({"(", ","}) || !type_name.starts_with("quorate_")) continue;
-    const sql::Type type = sql::parse_declared_type(type_name).type;
-    const bool is_array = cursor.get_token(index + 2).is("ARRAY");
-    if (type == sql::Type::kUnknown) continue;
-    definition.append(text.begin(), type_name.begin())
-        .append(sql::is_float_type(type) && !is_array ? "REAL" : "TEXT");
-    text = {type_name.end(), text.end()};
-  }
-  return definition.append(text);
+  TokenCursor cursor(text);
+  std::vector<sql::TextEdit> edits;
+  while (!cursor.accept_token("(")) cursor.read_token();
+  do {
+    const uint32_t begin = cursor.get_index() + 1;
+    const sql::TokenRange element = sql::skip_terms_until(cursor, {","});
+    const sql::StoredTable table = sql::parse_table_element(cursor.get_text(element));
+    if (table.columns.empty()) continue;
+    const std::string& type_sql = table.columns.front().type_sql;
+    const sql::Type type = sql::parse_declared_type(type_sql).type;
+    if (!type_sql.starts_with("quorate_") && sql::get_element_type(type) == sql::Type::kUnknown) continue;
+    edits.push_back({{begin, begin + TokenCursor(type_sql).get_token_count()},
+                     sql::is_float_type(type) ? "REAL" : "TEXT"});
+  } while (cursor.accept_token(","));
+  return sql::apply_text_edits(cursor, edits);
 }
 
 }  // namespace quorate::backup

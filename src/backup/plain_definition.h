@@ -19,7 +19,8 @@ bool is_plain_sql(std::string_view text);
 // plain.
 std::string make_plain_table_definition(std::string_view text);
 
-// Declares as REAL or TEXT each column of a CREATE TABLE whose stored type name starts with quorate_.
+// Declares as REAL or TEXT each column of a CREATE TABLE that is an array, or whose stored type name starts
+// with quorate_.
 std::string restore_plain_types(std::string_view text);
 
 // Removes Quorate's collations from the columns of an index's key, as make_plain_table_definition does from a

@@ -126,3 +126,19 @@ def test_export_skips_only_the_rows_of_damaged_pages(deployment, tmp_path, is_ru
     for table, max_lost_count in (("intact", 0), ("plain", 18), ("keyed", 9), ("large", 1)):
         rows = set(query_file(tmp_path / "export", f"SELECT * FROM {table}"))
         assert rows <= expected_rows[table] and len(expected_rows[table] - rows) <= max_lost_count
+
+
+def test_enums_arrays_and_schemas(deploy, deployment, tmp_path):
+    deployment.nodes[0].query("""
+        CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy');
+        CREATE SCHEMA audit;
+        CREATE TABLE audit.events (id SERIAL PRIMARY KEY, mood mood CHECK (mood > 'sad'), label TEXT,
+                                   is_good BOOLEAN GENERATED ALWAYS AS (mood > 'ok') STORED,
+                                   duration INTERVAL UNIQUE, rates FLOAT[] UNIQUE);
+        CREATE INDEX ON audit.events (id) WHERE mood < 'happy';
+        CREATE VIEW moods AS SELECT label::mood FROM audit.events ORDER BY mood;
+        INSERT INTO audit.events (mood, label, duration, rates)
+            VALUES ('ok', 'ok', '2 days', '{10}'), ('happy', 'sad', '10 days', '{9}');
+        ALTER TABLE audit.events ADD version INT DEFAULT 1, ALTER version SET DEFAULT 2""")
+    check_copies(deploy, deployment, tmp_path,
+                 ['SELECT id, mood::text, is_good, duration::text, version FROM "audit.events"'])
