@@ -56,7 +56,7 @@ test-programs: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT)
 
 test: test-programs
-	$(MAKE) -j 2 --keep-going --output-sync run-unit-tests run-end-to-end-tests
+	$(MAKE) -j 2 --keep-going run-unit-tests run-end-to-end-tests
 	$(PYTEST) -m exclusive
 
 # A few long programs with one thread each take most of its time.

@@ -23,10 +23,10 @@ def hash_file(path: str) -> str:
 
 def list_dependencies(database_file: Path, job_count: int) -> dict[str, list[str]]:
     """Returns the files that each source file includes. It omits a source file that does not preprocess."""
-    arguments = [f"--compilation-database={database_file}", f"-j={job_count}", "--format=experimental-full"]
-    output = subprocess.run(["clang-scan-deps-19", *arguments], capture_output=True, text=True).stdout
-    commands = [unit["commands"][0] for unit in json.loads(output)["translation-units"]]
-    return {command["input-file"]: command["file-deps"] for command in commands}
+    command = ["clang-scan-deps-19", f"--compilation-database={database_file}", "--format=experimental-full"]
+    output = subprocess.run([*command, "-j", str(job_count)], stdout=subprocess.PIPE, text=True).stdout
+    scans = [unit["commands"][0] for unit in json.loads(output)["translation-units"]]
+    return {scan["input-file"]: scan["file-deps"] for scan in scans}
 
 
 def make_cache_key(command: str, dependencies: list[str], tool_version: str) -> str:
