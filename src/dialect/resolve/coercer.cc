@@ -14,6 +14,8 @@ using enum Type;
 // Whether the stored form of `source` differs from that of `target`, or may not fit it.
 bool needs_conversion(const ValueType& source, const DeclaredType& target, CastContext context) {
   if (source.is_untyped() || !source.is_stored_form) return true;
+  // ARRAY[] and array_agg do not know the element type, so they keep an integral NUMERIC as text.
+  if (context == CastContext::kAssignment && get_element_type(target.type) == kNumeric) return true;
   if (source.declared == target) return false;
   if (target.length >= 0 || target.scale >= 0) return true;
   const Type type = source.declared.type;

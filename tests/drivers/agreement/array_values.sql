@@ -40,3 +40,5 @@ SELECT ARRAY[[1, 2], [3, 4]];
 SELECT '{{1},{2}}'::int[];
 SELECT a [1] FROM (SELECT ARRAY[5] AS a) v;
 SELECT array_sort(ARRAY[3, NULL, 1], true), array_reverse(ARRAY[1, 2]);
+CREATE TABLE c (n NUMERIC[]); INSERT INTO c SELECT array_agg(g::numeric) FROM generate_series(1, 3) g; INSERT INTO c VALUES (ARRAY[1.50, 2, 1e30]); UPDATE c SET n = ARRAY[n[2], n[3] + 1]; SELECT * FROM c;
+CREATE TABLE c AS SELECT array_agg(g::numeric) AS n, array_agg(g::float8) AS f, array_agg(g::real / 3::real) AS r FROM generate_series(1, 3) g; SELECT * FROM c;
