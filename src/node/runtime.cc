@@ -215,7 +215,7 @@ void Runtime::update_isolation(TimePoint now) {
   const bool is_isolated = now - master_known_at_ > config_.isolated_read_timeout;
   if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   if (is_isolated) {
-    spdlog::warn("this node has had no master for {} s (isolated_read_timeout), and refuses all reads",
+    spdlog::warn("this node has had no master for {} s (isolated_read_timeout), and refuses new reads",
                  config_.isolated_read_timeout.count());
   }
   update_first_readable_index();

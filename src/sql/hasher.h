@@ -19,8 +19,7 @@ class Hasher {
   }
   // Adds the values of `other` without encoding them again. Both together must have under kChunkBytes.
   void add_values_of(const Hasher& other) {
-    const std::string_view bytes = other.buffer_.get_bytes();
-    buffer_.append(bytes.data(), bytes.size());
+    buffer_.append(other.buffer_.get_bytes().begin(), other.buffer_.get_size());
   }
 
   void add_result(const StatementResult& result);

@@ -42,7 +42,7 @@ TEST(ReadRequestTest, IsUrgentUnlessAnotherIsOpen) {
   std::vector<bool> urgencies;
   ReadBarrier barrier([&](bool is_urgent) { urgencies.push_back(is_urgent); });
   for (const uint64_t request_id : {1, 2, 3}) {
-    barrier.wait({}, [](auto) {});
+    barrier.wait({}, [](const auto&) {});
     barrier.start_request(request_id);
     if (request_id == 2) barrier.finish_requests(request_id, {});
   }

@@ -260,6 +260,7 @@ TEST_F(RecordStoreTest, ConsecutiveCommittedJobsTakeLessThanABitEach) {
   constexpr uint64_t kJobCount = 200'000;
   RecordStore store(get_path(), 64 * kMemoryBytes);
   std::vector<RecordWrite> writes;
+  writes.reserve(kJobCount);
   for (uint64_t number = 0; number < kJobCount; ++number) writes.push_back({make_number_set_key(number), ""});
   store.apply({1}, writes);
   store.flush();

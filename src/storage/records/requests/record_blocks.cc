@@ -52,7 +52,9 @@ BlockWriter::BlockWriter(FileLocation location, WritePacer pace)
     : writer_(std::move(location), FileKind::kRecords, std::move(pace)) {}
 
 uint64_t BlockWriter::add_write(const RequestWrite& write) {
-  if (block_.size() >= kTargetBlockBytes) {
+  // A lookup decompresses a whole block, so small records must not share one with a large record.
+  const bool is_large = write.value && write.value->size() >= kTargetBlockBytes;
+  if (block_.size() >= kTargetBlockBytes || (is_large && !block_.empty())) {
     append_frame(compress(block_));
     block_.clear();
     last_index_ = {};
