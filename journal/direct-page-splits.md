@@ -22,4 +22,6 @@ The cells behind it join the next page if they fit.
 - The chosen rule is the only one within 5% everywhere. On the ledger it writes only 3% more than the rule without siblings.
 - Appending to a table first wrote 5% more pages than SQLite, because the full leaf was rebuilt. It now stays as it is: 1.000 and 0.999.
 - A page that is less than a third full after a deletion shares with its emptier sibling, or merges with it. Random deletes give 0.962 and 0.79.
+- **Many short runs fill pages worse.** With thousands of uploads that had each sent only a few receipts (`engine_benchmark --rate 1000000 --commands 100000`), the ledger was 23% larger,
+  under the rule of 510 bytes. At the workload's rate it was 3.5% larger after 200,000 commands. Sharing with a sibling while a run is short was not tried.
 - A split with random keys still reads both siblings, as SQLite does. A run reads at most the next one.

@@ -36,6 +36,27 @@ These are callgrind's instructions a command on a follower, without link-time op
 
 They were not timed one by one: the host's speed varied by more than any of them gains. The prototype's decoder for repeated shapes was left out. It would be a second decoder, for at most 2,300 instructions.
 
+## A worker's time in a cluster
+
+`perf` sampled three nodes under `burst` at 40,000 a second, on a host whose CPUs were all busy, without link-time optimization. The shares are by symbol.
+
+| part | master | follower |
+| --- | --- | --- |
+| the SQL layer: arguments, fingerprints, digest, jobs, decoding | 20% | 19% |
+| copying and prefetching pages | 14% | 12% |
+| b-tree searches and changes | 13% | 12% |
+| interpreter | 9% | 9% |
+| scheduling and sequencing | 9% | 7% |
+| record store | 7% | 2% |
+| finding page versions | 5% | 5% |
+| hashing pages | 4% | 4% |
+| installation and snapshots | 4% | 4% |
+| spinning, and reading the clock | 4% | 12% |
+| zstd, allocator, kernel and the rest | 11% | 14% |
+
+No new part explains the distance from the prototype's 8 µs, which was one saturated worker on a quiet host; on a busy one it took 13 to 16.
+Several workers passing hot pages between cores are the likely rest, but that was not measured.
+
 ## The roofline
 
 A receipt writes three pages, and an append five. Each is a new 4 KiB version: it is read, written to another cold buffer, and hashed. That is 24 and 40 KiB of memory traffic a command.

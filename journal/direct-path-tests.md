@@ -10,7 +10,7 @@ Every node runs the same direct path, so votes cannot find its defects. Only SQL
 | `DirectDifferentialTest`, on generated schemas | Two databases get the same commands and blocks, one without the direct path. It compares results, digests, inputs and tables, runs `integrity_check`, and empties the tables to count the pages. |
 | the same test's counts | A fallback for an error must come with an error, and no unexpected reason may occur. Otherwise a defect hides behind SQLite's right answer. |
 | `DirectDifferentialFormatTest` | every payload size up to 5,200 bytes, and every affinity with every storage class |
-| `BtreeCursorTest`, `btree_fuzzer.cc` | damaged pages cause no crash |
+| `BtreeCursorTest`, `btree_fuzzer.cc` | damaged pages cause no crash. 40,000 random inputs passed with the b-tree code under AddressSanitizer and UBSan; libFuzzer itself has not run it yet. |
 
 Comparing whole trees for each statement would be quadratic. So the comparison walks only the pages that either path has read, and any other subtree stands for itself.
 
@@ -22,17 +22,20 @@ Each was switched on alone, with the default eight schemas. These were caught:
 | --- | --- |
 | cursors | other cursors are not saved before a write; an insert reuses the position of an erased entry; a split keeps an old saved key; an exclusive backward seek includes its key; a value on a written page is not copied |
 | order | `DESC` is ignored in the fast comparison; so is a collation; an integer is compared as a double; `NULLS FIRST` is ignored; the sorter is unstable |
-| pages | a replaced row keeps its overflow pages; a merged page is not freed; a divider is the next page's first rowid; a divider moves down with the wrong child; a record's header is a byte short at 58 bytes |
+| pages | a replaced row keeps its overflow pages; a merged page is not freed; a divider is the next page's first rowid; a divider moves down with the wrong child; a record's header is a byte short at 58 bytes; the largest local payload is one byte too large |
+| values | an integral float stays a float under a numeric affinity; a text of digits stays a text |
 | statements | NULLs conflict in a unique index; a deferred foreign key is not checked; an added column has no default; `int4` is not checked; a trigger's change count, its last rowid and its registers outlive it (three bugs) |
 | fallbacks and pauses | earlier pages are not restored; the digest is not rolled back; functions are called again; SQLite's cache is not revalidated; a pause loses the registers' bytes |
 
-That is 27. The first run caught only 23 of 30, and the misses taught this:
+That is all 30. The first run caught only 23, and the misses taught this:
 
 - With the types drawn at random, some were never indexed. Now four consecutive seeds index every type.
 - Nearly every statement is direct, so SQLite seldom read a page between two direct writes. The test now adds such a query.
 - No trigger had an uncorrelated subquery.
 - Two bugs were in the handling of REAL affinity, which no new column has. That code is deleted, and SQLite does the work.
-- Random statements reach neither a payload of exactly the largest local size, nor a conversion that the translator has not already made. `DirectDifferentialFormatTest` enumerates both.
+- Random statements reach no conversion that the translator has not already made. `DirectDifferentialFormatTest` enumerates those, and the payload sizes.
+- One planted bug changed nothing: at exactly the largest local size, both formulas agree. It was turned the other way.
+- After a change of the generator, unsaved cursors went unnoticed again. A scan usually stays on a page's old version, which does not change. That case has its own test now.
 
 ## What the tests missed
 

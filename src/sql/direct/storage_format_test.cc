@@ -21,6 +21,22 @@ TEST(DirectDifferentialFormatTest, EveryPayloadSize) {
   EXPECT_EQ(get_thread_statistics().direct_count, 5200);
 }
 
+// One cursor scans the index while another deletes from it. The first statement has written its pages, so the
+// scan is not on an unchanging version of them.
+TEST(DirectDifferentialFormatTest, TwoCursorsOnAWrittenPage) {
+  const ScopedMode mode(Mode::kCompare);
+  TestDatabase database;
+  database.run_all(
+      {"CREATE TABLE t (id BIGINT PRIMARY KEY, parent BIGINT)", "CREATE INDEX t_by_parent ON t (parent)"});
+  get_thread_statistics() = {};
+  const Command command{"admin",
+                        {{"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000) "
+                          "INSERT INTO t SELECT i, i % 2 FROM n"},
+                         {"DELETE FROM t WHERE id = 2 OR parent = 1"}}};
+  EXPECT_EQ(summarize_result(database.execute(command).result), "DELETE 1001");
+  EXPECT_EQ(get_thread_statistics().direct_count, 2);
+}
+
 // The translator converts most values before SQLite does, so these statements bypass it.
 TEST(DirectDifferentialFormatTest, EveryAffinity) {
   const ScopedMode mode(Mode::kCompare);
@@ -35,7 +51,7 @@ TEST(DirectDifferentialFormatTest, EveryAffinity) {
                                      "7-1",  "", Blob{"7"}};
   get_thread_statistics() = {};
   for (const char* text :
-       {"INSERT INTO t VALUES (?1, ?1, ?1, ?1)",
+       {"INSERT INTO t (i, n, u) VALUES (?1, ?1, ?1)", "INSERT INTO t (x) VALUES (?1)",
         "SELECT i = ?1, n < ?1, x = ?1, x > i, u >= i, CAST(u AS REAL) = ?1, u + ?1 FROM t"}) {
     const StatementHandle handle = context.connection.prepare_statement(text).handle;
     DirectStatement statement(context, handle.get());
@@ -56,7 +72,7 @@ TEST(DirectDifferentialFormatTest, EveryAffinity) {
       statement.run_statement({&value, 1}, {[](auto) {}, [] {}, run_on_sqlite});
     }
   }
-  EXPECT_EQ(get_thread_statistics().direct_count, 2 * values.size());
+  EXPECT_EQ(get_thread_statistics().direct_count, 3 * values.size());
 }
 
 }  // namespace
