@@ -21,6 +21,17 @@ A slower run also has more jobs a command, since they come due by time.
 
 The goals of 32 and 22 µs, and of 80,000 appends a second, are **missed**. Execution is now about a third of a node's time.
 
+## Statements that were slower
+
+Both paths alternated in one process, on a table of 50,000 rows. Of 24 shapes, these five were slower than on SQLite. Now all take 0.2 to 1.04 times its time,
+and reads and updates by key 0.7 to 0.9.
+
+| shape | ratio at first | cause and change |
+| --- | --- | --- |
+| a join that finds the same few rowids | 5.1 | Each search began at the root. It now tries the current entry and leaf. |
+| `INSERT … SELECT avg(x)` | 2.9 | Each row ran one instruction on SQLite. A statement now falls back after 256 of those, and 8 more for each write. |
+| a sort of 100; 3,000; 12,000 rows | 1.1; 1.6; 1.3 | A b-tree sorts more slowly than SQLite's merge sort. A sort now falls back after 64 rows. |
+
 ## Each smaller change
 
 These are callgrind's instructions a command on a follower, without link-time optimization, by the functions that each change touches. Together they took 66,900 to 57,300, before page hashes added 4,600.

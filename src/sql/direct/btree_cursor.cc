@@ -32,9 +32,17 @@ BtreePath::Level& BtreeCursor::load_level(int depth, PageNumber number) {
   return level;
 }
 
+bool BtreeCursor::is_in_current_leaf(int64_t rowid) const {
+  if (state_ != State::kOnEntry) return false;
+  const uint8_t* const page = path_.get_last().page;
+  return get_cell_rowid(page, 0) <= rowid && rowid <= get_cell_rowid(page, get_cell_count(page) - 1);
+}
+
 bool BtreeCursor::find_rowid(int64_t rowid) {
   rowid_ = rowid;
-  for (BtreePath::Level* level = &load_level(0, root_);;) {
+  // A join often searches for the same row again, or for a neighbor.
+  if (state_ == State::kOnEntry && get_rowid() == rowid) return true;
+  for (BtreePath::Level* level = is_in_current_leaf(rowid) ? &path_.get_last() : &load_level(0, root_);;) {
     const auto [index, is_found] = search_table_page(level->page, rowid);
     level->index = index;
     if (is_leaf(level->page)) {

@@ -72,6 +72,7 @@ class BtreeCursor {
   };
 
   BtreePath::Level& load_level(int depth, PageNumber number);
+  bool is_in_current_leaf(int64_t rowid) const;
   // Calls `function` with the SearchKey of `key`.
   auto use_search_key(std::span<const Datum> key, auto function);
   // See search_index_page for `tie_order`.

@@ -128,10 +128,11 @@ TEST_P(DirectDifferentialTest, MatchesSqlite) {
   EXPECT_GT(statistics.direct_count, 2 * kCommandsPerPhase);
   EXPECT_LT(statistics.untranslated_count, statistics.direct_count / 10 + sqlite_query_count_);
   EXPECT_LT(statistics.fallback_counts["large value"] + statistics.fallback_counts["large ephemeral table"] +
-                statistics.fallback_counts["many rewritten pages"],
+                statistics.fallback_counts["many rewritten pages"] +
+                statistics.fallback_counts["large sort"] + statistics.fallback_counts["many conversions"],
             statistics.direct_count / 20);
-  for (const char* reason :
-       {"error", "foreign key", "large value", "large ephemeral table", "many rewritten pages"})
+  for (const char* reason : {"error", "foreign key", "large value", "large ephemeral table",
+                             "many rewritten pages", "large sort", "many conversions"})
     statistics.fallback_counts.erase(reason);
   EXPECT_EQ(statistics.fallback_counts, (std::map<std::string, uint64_t>{}));
 

@@ -182,8 +182,8 @@ TEST_F(DirectStatementTest, KeepsPagesThatTheCacheEvictsMeanwhile) {
   };
   const auto read_all = [&] {
     EXPECT_EQ(database_.read("SELECT count(*) FROM numbers a JOIN numbers b ON b.id = 5001 - a.id "
-                             "WHERE a.note = printf('%200d', a.id) AND b.note = printf('%200d', b.id)"),
-              "5000");
+                             "WHERE a.note < b.note"),
+              "2500");
   };
   EXPECT_EQ(count_direct_statements(read_all), 1);
 }

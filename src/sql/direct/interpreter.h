@@ -135,6 +135,8 @@ class Interpreter {
   size_t max_arena_bytes_ = kArenaBytesBetweenPauses;
   void* cells_ = nullptr;  // SQLite's copies of the registers, from the first run_on_sqlite on.
   uint64_t delegated_count_ = 0;
+  uint64_t write_count_ = 0;  // Of entries, in any tree.
+  uint64_t sorted_row_count_ = 0;
   int trigger_depth_ = 0;
   Outcome outcome_;
 };

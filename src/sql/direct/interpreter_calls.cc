@@ -4,6 +4,10 @@ namespace quorate::sql::direct {
 namespace {
 
 constexpr int kWorkPerCall = 4;
+// One instruction on SQLite costs several times as much as within a whole statement there. Only writes repay
+// that.
+constexpr uint64_t kMaxDelegatedCount = 256;
+constexpr uint64_t kDelegatedCountPerWrite = 8;
 // The results of more calls than fit are not worth keeping for a fallback.
 constexpr size_t kMaxJournalBytes = 1024 * 1024;
 
@@ -14,6 +18,8 @@ bool Interpreter::run_on_sqlite(const Instruction& instruction, std::initializer
   count_work(kWorkPerCall);
   pages_.hold_views();
   ++delegated_count_;
+  if (delegated_count_ > kMaxDelegatedCount + kDelegatedCountPerWrite * write_count_)
+    fall_back("many conversions");
   if (cells_ == nullptr)
     cells_ = sqlite3_create_cells(context_.connection.get_handle(), program_.register_count);
   if (cells_ == nullptr) throw std::bad_alloc();

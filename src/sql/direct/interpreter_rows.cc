@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxSavedPageCount = 64;
 // Of all ephemeral tables and sorters. SQLite can move larger ones to files.
 constexpr size_t kMaxTemporaryPageCount = 64;
+// SQLite's merge sort is faster for more rows.
+constexpr uint64_t kMaxSortedRowCount = 64;
 
 // Reads the field of a Column instruction. `reader` is at `next_index`, which is not above that. Returns
 // false if the field needs more of the record's bytes.
@@ -158,6 +160,7 @@ void Interpreter::clear_ephemeral_table(Cursor& cursor, PageNumber root) {
 
 // SQLite's sorter is stable too.
 void Interpreter::insert_into_sorter(const Instruction& instruction) {
+  if (++sorted_row_count_ > kMaxSortedRowCount) fall_back("large sort");
   count_work();
   Cursor& cursor = cursors_[instruction.p1];
   prepare_write(cursor);
@@ -177,6 +180,7 @@ void Interpreter::prepare_write(Cursor& writer) {
     fall_back("large ephemeral table");
   if (pages_.get_saved_page_count() > kMaxSavedPageCount) fall_back("many rewritten pages");
   writer.forget_row();
+  ++write_count_;
   if (!program_.has_cursors_on_one_tree) return;
   for (Cursor& cursor : std::span(cursors_, program_.cursor_count)) {
     if (&cursor == &writer || cursor.tree.get_root() != writer.tree.get_root()) continue;
