@@ -18,7 +18,7 @@ Only the last was built. A key exceeds every key in its block's snapshot, unless
 
 - Two blocks at the node have drawn from the sequence concurrently within the last second. PostgreSQL's keys are then out of commit order too.
 - The block has not queried the sequence's table. SQLite's authorizer reports the tables, so views, triggers and procedures count.
-- The range was reserved after the connection's last command that the master could have drawn for, and after its `quorate.min_commit_index`.
+- The range was reserved after the connection's last command that the master could have drawn for, after its `quorate.min_commit_index`, and after the last write by the earlier holders of its locks. The first fix lacked the last condition: a tester found that 409 of 872 deposits under an account's lock got a lower key than the account's previous one.
 - The range is under a second old.
 
 The clock only selects between two allowed behaviors: the three promised orders do not depend on it.

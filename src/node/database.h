@@ -92,6 +92,7 @@ class LocalTransaction {
 
   virtual Index get_commit_index() const = 0;
   virtual void set_interrupt(Interrupt interrupt) = 0;
+  virtual void raise_key_index(Index /*index*/) {}  // See SnapshotRequest::key_index.
   // Whether a read has failed only because too many slow ones run. Start it again as kPostponedRead.
   virtual bool is_postponed() const { return false; }
 

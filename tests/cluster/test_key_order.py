@@ -64,3 +64,28 @@ def test_key_exceeds_the_rows_that_its_block_has_read(cluster, connection, ledge
         list(pool.map(deposit, cluster.nodes[:2] * 3))
     balances = connection.execute(f"SELECT balance FROM {ledger} ORDER BY id").fetchall()
     assert balances == [(balance,) for balance in range(6 * 8 + 1)]
+
+
+@pytest.mark.parametrize("lock_statement", ["SELECT 1 FROM {0} WHERE id = {1} FOR UPDATE",
+                                            "SELECT pg_advisory_xact_lock(hashtext('{0}'), {1})",
+                                            "SET LOCAL app.account = {1}"])
+def test_key_exceeds_those_of_the_earlier_holders_of_a_lock(cluster, connection, ledger, lock_statement):
+    accounts = f"{ledger}_accounts"
+    connection.execute(f"CREATE TABLE {accounts} (id INT PRIMARY KEY, balance INT)")
+    connection.execute(f"INSERT INTO {accounts} VALUES (0, 0), (1, 0), (2, 0)")
+
+    def deposit(node, account):
+        with node.connect() as client:
+            return [deposit_once(client, account) for _ in range(15)]
+
+    def deposit_once(client, account):
+        with client.transaction():
+            client.execute(lock_statement.format(accounts, account))
+            update = f"UPDATE {accounts} SET balance = balance + 1 WHERE id = {account} RETURNING balance"
+            balance = client.execute(update).fetchone()[0]
+            return account, balance, insert_row(client, ledger, is_in_block=False)
+
+    with ThreadPoolExecutor(6) as pool:
+        deposits = sorted(itertools.chain(*pool.map(deposit, cluster.nodes[:2] * 3, [0, 0, 1, 1, 2, 2])))
+    keys = [(account, key) for account, _, key in deposits]
+    assert keys == sorted(keys)

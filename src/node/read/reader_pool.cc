@@ -65,6 +65,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   Index get_commit_index() const override { return pages_.get_snapshot().get_index(); }
   void set_interrupt(Interrupt interrupt) override { interrupt_ = std::move(interrupt); }
+  void raise_key_index(Index index) override { key_index_ = std::max(key_index_, index); }
   bool is_postponed() const override { return is_postponed_; }
 
   sql::StatementDescription describe(const std::string& user, const std::string& text,
@@ -110,7 +111,6 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   }
 
   BlockPermit block_permit;
-  Index key_index;  // See SnapshotRequest.
 
  private:
   using StatementFunction = absl::FunctionRef<sql::StatementResult()>;
@@ -224,7 +224,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     const auto [counter, is_new] = snapshot_counters_.try_emplace(std::string(name));
     if (is_new) counter->second = execution::read_sequence_counter(*records_, name);
     return draw_cached_value(name, SequenceCache::KeyOrder{.draw = draw,
-                                                           .key_index = key_index,
+                                                           .key_index = key_index_,
                                                            .snapshot_index = get_commit_index(),
                                                            .snapshot_counter = counter->second,
                                                            .opened_at = opened_at_});
@@ -272,6 +272,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   sql::LockProbe* lock_probe_ = nullptr;
   std::unique_ptr<sql::ClusterActivity> activity_;  // Of the running statement.
   Interrupt interrupt_;
+  Index key_index_;
   const TimePoint opened_at_ = Clock::now();
   TimePoint statement_started_at_;
   int64_t check_count_ = 0;
@@ -379,7 +380,7 @@ LocalTransactionOrError ReaderPool::open_transaction(SnapshotRequest request, Bl
     auto transaction =
         std::make_unique<Transaction>(*this, use, std::move(executor), replica_.open_committed_snapshot());
     transaction->block_permit = std::move(permit);
-    transaction->key_index = request.key_index;
+    transaction->raise_key_index(request.key_index);
     transaction->set_interrupt(std::move(request.interrupt));
     return transaction;
   } catch (const SqlException& exception) {

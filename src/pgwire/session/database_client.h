@@ -237,6 +237,7 @@ Task<std::invoke_result_t<Function&, node::LocalTransaction&>> DatabaseClient::r
   };
   if (transaction) {
     transaction->set_interrupt(std::move(request.interrupt));
+    transaction->raise_key_index(request.key_index);
     auto task = [run_function = std::move(run_function), opened = std::move(transaction)]() mutable {
       run_function(std::move(opened));
     };

@@ -126,6 +126,7 @@ Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition() {
   if (!outcome.lease)
     co_return Acquisition();  // The next check_lease decides whether the statement may go on.
   lease_ = std::move(outcome.lease);
+  release_index_ = std::max(release_index_, outcome.result.release_index);
   Acquisition acquisition{.release_index = outcome.result.release_index, .has_all_locks = true};
   for (size_t index = 0; index < requested_locks.size(); ++index) {
     const node::LockState state = outcome.result.states.at(index);

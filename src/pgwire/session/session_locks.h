@@ -18,6 +18,8 @@ class SessionLocks {
   bool has_locks() const { return lease_ != nullptr || has_lost_transaction_locks_; }
   bool has_explicit_transaction_locks() const;
   bool is_acquiring() const { return acquisition_ != nullptr; }
+  // At least the index of the last write by the earlier holders of any lock that the connection has got.
+  Index get_release_index() const { return release_index_; }
   // Throws if a lock that the client has asked for is lost.
   void check_lease();
 
@@ -37,8 +39,8 @@ class SessionLocks {
   // Releases what the statement has requested and does not need.
   void release_statement_locks(bool has_failed);
 
-  // Releases `locks`, and throws unless they were held until now. `barrier` proves that the master is
-  // current.
+  // Releases `locks`, and throws unless they were held until now. `barrier`, made linearizable, proves that
+  // the master is current.
   Task<> confirm_release(std::vector<sql::Lock> locks, node::SnapshotRequest barrier, bool is_session_level);
 
   size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
@@ -73,6 +75,7 @@ class SessionLocks {
   std::vector<sql::Lock> statement_locks_;    // Requested by the running statement, and not refused.
   size_t request_offset_ = 0;                 // Where the unanswered request begins in `statement_locks_`.
   OutcomeSlot acquisition_;
+  Index release_index_;
   size_t pending_release_count_ = 0;
   bool has_written_ = false;  // Under the present lease.
   bool has_lost_transaction_locks_ = false;

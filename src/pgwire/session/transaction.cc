@@ -410,6 +410,7 @@ Task<LocalRunResult> Transaction::run_on_snapshot(LocalRun run, node::SnapshotRe
     result.execution_time = Clock::now() - started_at;
     return result;
   };
+  request.key_index = std::max(request.key_index, context_.locks.get_release_index());
   return context_.client.run_local(state_.local, std::move(request), std::move(execute));
 }
 
