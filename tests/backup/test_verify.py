@@ -73,7 +73,8 @@ def test_difference_names_the_node_and_the_table(deployment, tmp_path, original,
     node = deployment.nodes[1]
     deployment.run_command("backup", "--node", node.name, "--output", tmp_path / "backup")  # It checkpoints.
     deployment.kill_node(node)
-    replace_stored_text(node, original, original[:-3] + "two")
+    # A definition is in the catalog and in SQLite's schema.
+    replace_stored_text(node, original, original[:-3] + "two", 2 if original == "default-one" else 1)
     deployment.start_node(node)
     wait_until(node.is_healthy, "the node is back")
     output = deployment.run_command("verify", expected_exit_code=1)

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 
 import pytest
 from psycopg import pq
@@ -15,6 +16,7 @@ COLUMNS = {
     "i": "INTEGER", "h": "SMALLINT", "r": "REAL", "s": "TEXT", "v": "VARCHAR(4)", "c": "CHAR(3)",
     "b": "BOOLEAN", "n": "NUMERIC(6,2)", "m": "NUMERIC", "d": "DATE", "ts": "TIMESTAMP", "tz": "TIMESTAMPTZ",
     "tm": "TIME", "u": "UUID", "j": "JSON", "jb": "JSONB", "y": "BYTEA", "a": "", "k": "TEXT COLLATE NOCASE"}
+CLOCK_PATTERN = re.compile(r"\d\d:\d\d:\d\d(\.\d+)?")
 LITERALS = [
     "0", "1", "-1", "5", "007", "70000", "9007199254740993", "9223372036854775807", "9223372036854775808",
     "1.5", "1.50", "2.5", "-2.5", "-0.0", "5.", "1e2", "1e999", "1.005", "0.1", "0.1234567890123456789",
@@ -93,7 +95,11 @@ def session():
 def compare_forms(session, statement):
     """Returns whether the statement succeeds."""
     expected = run_statement(session, PADDING, statement)
-    assert run_statement(session, "", statement) == expected, statement
+    actual = run_statement(session, "", statement)
+    if "'now'" in statement:  # The two forms run at different times.
+        assert CLOCK_PATTERN.sub("", repr(actual)) == CLOCK_PATTERN.sub("", repr(expected)), statement
+    else:
+        assert actual == expected, statement
     return isinstance(expected, list)
 
 

@@ -17,7 +17,7 @@ from history.injector import FaultInjector
 from history.model import SUCCESS
 from history.recorder import record_history
 from support.cluster import BINARY
-from support.deployment import run_quorate
+from support.waiting import wait_until
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("HISTORY_SEEDS", "0-0").split("-"))
 CAMPAIGN_DURATION_S = float(os.environ.get("HISTORY_SECONDS", "120"))
@@ -34,6 +34,17 @@ def run_background_load(cluster):
             arguments = ["bench", "--config", cluster.config_file, "--rate", BENCH_RATE, "--seconds", "3600"]
             stack.callback(stack.enter_context(subprocess.Popen([BINARY, *arguments])).kill)
         yield
+
+
+def try_verify(cluster, scratch_directory, damaged_names):
+    """Returns the report, or None if `verify` has found injected damage, which starts a repair."""
+    command = [BINARY, "verify", "--config", cluster.config_file, "--scratch-dir", scratch_directory]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    if result.returncode == 0:
+        return result.stdout
+    omitted_names = set(re.findall(r"node (\w+) was not compared", result.stdout))
+    assert omitted_names and omitted_names <= damaged_names and "differ" not in result.stdout, result.stdout
+    return None
 
 
 @pytest.fixture
@@ -61,7 +72,8 @@ def run_faults(start_cluster, tmp_path):
         assert any(section.released_at for section in history.lock_sections)
         for node in cluster.nodes:
             assert not list(filter(DEFECT_PATTERN.search, node.log_file.read_text().splitlines()))
-        report = run_quorate("verify", "--config", cluster.config_file, "--scratch-dir", tmp_path)
+        report = wait_until(lambda: try_verify(cluster, tmp_path, injector.damaged_names),
+                            "the damaged nodes are repaired", timeout_s=120)
         assert f"{', '.join(node.name for node in cluster.nodes)} have identical pages" in report
 
     return run

@@ -32,6 +32,7 @@ class FaultInjector:
         self._copy_directory = copy_directory
         self._sites = sorted({endpoint.site for endpoint in endpoints})
         self._damageable_sites = self._sites
+        self.damaged_names: set[str] = set()
         self._stopped_names: set[str] = set()
         self._is_emulated = self._describe_cluster()["emulated"]
         self.episodes: dict[str, Callable[[], None]] = {
@@ -211,4 +212,5 @@ class FaultInjector:
 
         names = self._draw_damageable_names(scope)
         self._damageable_sites = [site for site in self._sites if names[0] in self._list_names(site)]
+        self.damaged_names.update(names)
         self._replace_disks(names, damage_disk)
