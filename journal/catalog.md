@@ -27,6 +27,7 @@ after each `ADD COLUMN`, which would otherwise rewrite the table.
 - SQLite finds an object's rows in `sqlite_schema` by the name in its text, with its case. A rewritten `CREATE VIEW Early` that said `early` left
   its row behind after `DROP`. Rewritten texts keep the spelling.
 - A second foreign key on the same columns was taken for the first, and so not checked.
+- `a.t.x` ignored its schema, so beside `b.t` it could bind to the wrong table, and a `DELETE` removed every row. A reference now keeps its schema.
 - A change of type kept the old scale in a numeric default.
 
 `ANALYZE` also visited tables in an order that followed `malloc_usable_size`. That is constant with jemalloc, which the server uses, but varied in the

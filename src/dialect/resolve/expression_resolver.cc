@@ -161,9 +161,12 @@ void Resolver::resolve_parameter(Expression& expression) {
   }
 }
 
-std::string Resolver::get_qualifier(const Expression& reference) const {
-  const bool is_qualified = reference.range.begin != reference.token_index;
-  return is_qualified ? unquote_token(cursor_.get_token(reference.token_index - 2)) : "";
+std::string Resolver::get_qualifier(TokenRange range) const {
+  if (range.begin + 1 == range.end) return "";
+  std::string table = unquote_token(cursor_.get_token(range.end - 3));
+  if (range.end < range.begin + 5 || !has_strict_typing()) return table;
+  const std::string schema = unquote_token(cursor_.get_token(range.end - 5));
+  return (equals_ignoring_case(schema, "main") ? "public" : schema) + "." + table;
 }
 
 std::string Resolver::get_name(const Expression& expression) const {

@@ -147,6 +147,7 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
     source.columns = resolve_function_table(table, scope);
   } else {
     source.columns = resolve_table_name(table, scope);
+    source.qualified_name = get_qualified_name(table, scope);
   }
   scope.progress.has_eager_effect |= table.join == nullptr &&
                                      call_counts_.count_effects() != earlier_effect_count &&
@@ -159,6 +160,15 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
   has_renamed_columns_ |= !table.column_names.empty();
   rename_columns(source, table.column_names);
   scope.sources.push_back(std::move(source));
+}
+
+std::string Resolver::get_qualified_name(const TableReference& table, const Scope& scope) const {
+  if (!table.alias.empty() || (table.schema.empty() && scope.has_common_table(table.name))) return "";
+  if (table.schema.empty() && find_system_table("", table.name) != nullptr &&
+      context_.schema.find_table(table.name) == nullptr)
+    return "pg_catalog." + table.name;
+  return (table.schema.empty() || table.schema == "main" ? "public" : table.schema) + "." +
+         table.get_visible_name();
 }
 
 // SQLite's scopes differ from PostgreSQL's, so a table must not take a name by which an outer one is read. A

@@ -58,10 +58,12 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
       scope.sources, [](const Source& source) { return source.name.starts_with(kSetAliasPrefix); });
   // table.* may name a table of an enclosing query, whose columns SQLite finds only one by one.
   const Scope* owner = &scope;
-  while (item.name && find_by_name(owner->sources, *item.name) == nullptr && owner->parent != nullptr)
+  const std::string qualifier = item.name ? get_qualifier(item.range) : "";
+  const auto is_named = [&](const Source& source) { return source.has_name(qualifier); };
+  while (item.name && std::ranges::none_of(owner->sources, is_named) && owner->parent != nullptr)
     owner = owner->parent;
   for (const Source& source : owner->sources) {
-    if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
+    if (item.name ? !is_named(source) : source.needs_qualifier) continue;
     // SQLite does not know that a column of a system table is hidden.
     const bool may_be_displaced = has_lowered_source || owner != &scope ||
                                   (qualifies_all_names() && outputs.size() != first_index) ||
@@ -125,7 +127,7 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
     case ExpressionKind::kColumn: {
       if (get_qualifier(expression).starts_with(kSetAliasPrefix))
         return std::string(split_once(get_name(expression), kSetColumnSeparator).first);
-      if (get_name(expression) == "*") return get_qualifier(expression);
+      if (get_name(expression) == "*") return unquote_token(cursor_.get_token(expression.token_index - 2));
       const ResolvedColumn* column =
           scope.find_column(get_qualifier(expression), get_name(expression)).column;
       return column != nullptr ? column->name : fold_identifier(cursor_.get_token(expression.token_index));

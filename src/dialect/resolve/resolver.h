@@ -123,7 +123,13 @@ class Resolver {
   static void adopt_operand(Expression& expression);
   void resolve_parameter(Expression& expression);
   std::string get_name(const Expression& expression) const;
-  std::string get_qualifier(const Expression& reference) const;
+  // Returns "table", "schema.table" or the empty text. `range` is a column's reference or a *.
+  std::string get_qualifier(TokenRange range) const;
+  std::string get_qualifier(const Expression& reference) const {
+    return get_qualifier(TokenRange{reference.range.begin, reference.token_index + 1});
+  }
+  // Source::qualified_name.
+  std::string get_qualified_name(const TableReference& table, const Scope& scope) const;
   void resolve_column(Expression& expression, const Scope& scope);
   void refer_to_column(Expression& reference, const ColumnMatch& match);
   void resolve_sqlite_name(Expression& expression, const Scope& scope);

@@ -21,7 +21,7 @@ ColumnMatch find_source_column(std::span<const Source> sources, std::string_view
                                std::string_view name) {
   ColumnMatch match;
   for (const Source& source : sources) {
-    if (table.empty() ? source.needs_qualifier : !equals_ignoring_case(source.name, table)) continue;
+    if (table.empty() ? source.needs_qualifier : !source.has_name(table)) continue;
     for (const ResolvedColumn& column : source.columns) {
       if ((table.empty() && column.is_merged) || !has_name(column, name)) continue;
       match = {.source = &source, .column = &column, .is_ambiguous = match.column != nullptr};
@@ -39,9 +39,10 @@ ColumnMatch Scope::find_column(std::string_view table, std::string_view name) co
 }
 
 const Source* Scope::find_source(std::string_view name) const {
-  const auto visible = std::span(sources).subspan(first_visible_index);
-  const Source* source = find_by_name(visible, name);
-  return source != nullptr || parent == nullptr ? source : parent->find_source(name);
+  for (const Source& source : std::span(sources).subspan(first_visible_index)) {
+    if (source.has_name(name)) return &source;
+  }
+  return parent != nullptr ? parent->find_source(name) : nullptr;
 }
 
 bool Scope::has_sql_name(std::string_view sql_name) const {

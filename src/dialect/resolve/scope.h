@@ -42,8 +42,13 @@ struct Source {
   bool is_unreadable = false;     // An item of UPDATE's FROM clause, as RETURNING sees it.
   bool is_null_extended = false;  // An outer join can replace its row with NULLs.
   std::string presence_test;      // If so, and if there is one: a condition that holds only for its own rows.
+  std::string qualified_name;     // "schema.name", if it is a table without an alias.
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
+  bool has_name(std::string_view qualifier) const {
+    return equals_ignoring_case(name, qualifier) ||
+           (!qualified_name.empty() && equals_ignoring_case(qualified_name, qualifier));
+  }
 
   // An unambiguous reference to one of `columns` in the translation.
   std::string format_reference(const ResolvedColumn& column) const;

@@ -182,6 +182,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
   Source target{write.target.get_visible_name(), get_columns(table)};
+  target.qualified_name = get_qualified_name(write.target, {});
   if (write.target.alias.empty() && target.name != write.target.name) target.sql_name = write.target.name;
   if (write.is_delete && !write.block.tables.empty()) lower_delete_using(write, target, cursor_);
   // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.

@@ -225,6 +225,31 @@ CatalogEntry get_subject(TransactionContext& context, const Token& keyword, cons
   return table ? std::move(*table) : get_relation_entry(context, name, {kView, kIndex, kKey, kSequence});
 }
 
+// In PostgreSQL each USING reads the original row, whereas the actions behind `cursor` run one after the
+// other.
+void check_type_changes_independent(TokenCursor cursor) {
+  std::vector<std::string> changed_columns;
+  do {
+    if (cursor.accept_token("ALTER")) {
+      cursor.accept_token("COLUMN");
+      const std::string column = cursor.read_name();
+      if (cursor.accept_token("TYPE") || cursor.accept_sequence({"SET", "DATA", "TYPE"})) {
+        const uint32_t begin = skip_terms_until(cursor, {",", "USING"}).begin;
+        const std::string source = cursor.accept_token("USING")
+                                       ? std::string(cursor.get_text(skip_terms_until(cursor, {","})))
+                                       : quote_identifier(column);
+        if (std::ranges::any_of(changed_columns,
+                                [&](const std::string& name) { return reads_column(source, name); })) {
+          cursor.throw_unsupported(begin, "reading a column whose type an earlier action changes",
+                                   "Put this action first, or use a statement for each.");
+        }
+        changed_columns.push_back(column);
+      }
+    }
+    skip_terms_until(cursor, {","});
+  } while (cursor.accept_token(","));
+}
+
 }  // namespace
 
 void alter_relation(TransactionContext& context, TokenCursor& cursor) {
@@ -239,6 +264,7 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
   CatalogEntry relation = get_subject(context, keyword, name);
   if (cursor.accept_sequence({"RENAME", "TO"}))
     return rename_relation(context, std::move(relation), cursor.read_name());
+  check_type_changes_independent(cursor);
   const uint32_t first_action_index = cursor.get_index();
   do {
     if (accept_owner_change(cursor) || accept_tuning_action(cursor)) continue;
