@@ -49,3 +49,8 @@ Only the last was built.
 In a profile of a follower at 9,000 blocks a second, on a busy machine, the front end took 58% of the node's time, and the first execution of the statements 9%. Most of the rest of that 58% is the
 kernel's work for six requests and six replies, which a driver that sends one statement at a time cannot avoid.
 The check of the request ID no longer parses a statement, and `BEGIN` and `COMMIT` are parsed once for each thread. Each was 1 to 2% of a profile; neither was timed alone.
+
+## What remains
+
+[On a quiet host](../docs/performance.md#transaction-blocks), a block costs each node about 115 µs, against 153 before, and the rate stops near 20,000 a second. Six nodes would need 28 cores for 40,000.
+At 20,000 the median in the master's site rose from 55 to 76 ms, with 17 cores busy. The generator and the emulator now share 12% of the CPUs, and a block takes six packets each way, so first repeat it with `--client-cpu-percent 25`.
