@@ -66,15 +66,14 @@ def test_cluster_with_emulated_links_is_reached(tmp_path):
 
 @pytest.mark.parametrize("original, expected_pattern", [
     ("note-one", r'node b1 differs in table "notes"'),
-    ("default-one", r'node b1 differs in definition of "notes"'),
+    ("('default-one", r'node b1 differs in definition of "notes"'),
     ("TAG-ONE", r"node b1 was not compared: .* missing from index tags_by_text"),
 ])
 def test_difference_names_the_node_and_the_table(deployment, tmp_path, original, expected_pattern):
     node = deployment.nodes[1]
     deployment.run_command("backup", "--node", node.name, "--output", tmp_path / "backup")  # It checkpoints.
     deployment.kill_node(node)
-    # A definition is in the catalog and in SQLite's schema.
-    replace_stored_text(node, original, original[:-3] + "two", 2 if original == "default-one" else 1)
+    replace_stored_text(node, original, original[:-3] + "two")
     deployment.start_node(node)
     wait_until(node.is_healthy, "the node is back")
     output = deployment.run_command("verify", expected_exit_code=1)

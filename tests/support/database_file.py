@@ -27,15 +27,14 @@ def flip_stored_bit(path: Path, text: str) -> None:
     path.write_bytes(contents)
 
 
-def replace_stored_text(node: Node, original: str, replacement: str, occurrence_count: int = 1) -> None:
-    """original must be as long as replacement. The pages keep valid checksums."""
+def replace_stored_text(node: Node, original: str, replacement: str) -> None:
+    """original must occur once, and be as long as replacement. The page keeps a valid checksum."""
     path = find_database_file(node)
     contents = bytearray(path.read_bytes())
-    assert contents.count(original.encode()) == occurrence_count
-    for _ in range(occurrence_count):
-        offset = contents.index(original.encode())
-        contents[offset:offset + len(original)] = replacement.encode()
-        page_offset = offset - offset % PAGE_BYTES
-        contents[page_offset + CHECKSUM_OFFSET:page_offset + PAGE_BYTES] = compute_checksum(
-            bytes(contents[page_offset:page_offset + CHECKSUM_OFFSET]))
+    assert contents.count(original.encode()) == 1
+    offset = contents.index(original.encode())
+    contents[offset:offset + len(original)] = replacement.encode()
+    page_offset = offset - offset % PAGE_BYTES
+    contents[page_offset + CHECKSUM_OFFSET:page_offset + PAGE_BYTES] = compute_checksum(
+        bytes(contents[page_offset:page_offset + CHECKSUM_OFFSET]))
     path.write_bytes(contents)
