@@ -20,6 +20,7 @@ SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + "
     CREATE TABLE audit.events (id SERIAL PRIMARY KEY, user_id INT8 REFERENCES users, mood mood DEFAULT 'sad',
                                tags TEXT[], number INT GENERATED ALWAYS AS IDENTITY, "Due" INTERVAL);
     INSERT INTO audit.events (user_id, tags, "Due") VALUES (1, '{a,b}', '1 day'), (2, NULL, NULL);
+    CREATE VIEW audit.all_events AS SELECT id FROM audit.events;
     COMMENT ON COLUMN users.email IS 'It''s unique';
     ALTER TABLE expenses DROP miles, ADD is_billed BOOLEAN DEFAULT false, ALTER is_billed SET DEFAULT true;
 """

@@ -3,6 +3,7 @@
 
 #include "dialect/catalog/definition_text.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/table_names.h"
@@ -265,7 +266,15 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
       add_dependency("pg_class", entry.oid, "pg_class", entry.parent_oid, 0, 'a');
     if (entry.kind == kView)
       add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", entry.oid, 0, 'i');
-    for (const std::string& name : list_source_names(relation.query)) {
+    const TokenCursor query(relation.query);
+    std::set<std::string> source_names;
+    for (const uint32_t index : list_source_indexes(query)) {
+      QualifiedName name{.name = to_lower(unquote_token(query.get_token(index)))};
+      if (query.get_token(index - 1).is("."))
+        name.schema = to_lower(unquote_token(query.get_token(index - 2)));
+      source_names.insert(name.get_stored_name());
+    }
+    for (const std::string& name : source_names) {
       if (const CatalogRelation* source = context.catalog.find_relation(name))
         add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", source->entry.oid, 0, 'n');
     }
