@@ -56,6 +56,9 @@ Longer runs found five more, each about once in 10,000 seeds:
 
 One run failed because the checker was too strict: an old copy dropped an uncommitted tail that a resumption had later committed without it. The voters of that resumption keep it.
 Three more had the alarm on the other side because a node had chosen a history, or an operator's trust took effect, just as the faults ended. The checker now waits for the first, and exempts the second.
+An independent review (by a model) found that exemption too broad: it also disabled the progress check in runs without a fork. It now needs a fork.
+The review also found that 26% of forked runs are exempt from the progress check, and that 51 of about 10,000 runs, such as seed 700410, end with no writes
+and an alarm on the latest history. The cause is not isolated.
 
 ## Rejected
 

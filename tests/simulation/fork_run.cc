@@ -68,8 +68,9 @@ void check_outcome(Cluster& cluster, FaultInjector& injector, RunResult& result)
   if (checker.get_fork_count() > 0) cluster.run_for(2 * consensus::kRemoteNonVoterPingInterval);
   const bool has_committed = cluster.commit_write(kResumeTimeout);
   const LogPosition committed = checker.get_latest_commit();
+  // A resumption may have been under way, or nodes may have chosen one of two histories by trust.
   must_prevail &= checker.get_fork_count() == fork_count &&
-                  count_trusted_recoveries(cluster) == trust_count;  // A resumption may have been under way.
+                  (fork_count == 0 || count_trusted_recoveries(cluster) == trust_count);
   if (must_prevail && checker.have_diverged(latest_commit, committed))
     throw PromiseViolation("the cluster has returned to an abandoned history");
   for (const Node* node : cluster.get_all_nodes()) {
