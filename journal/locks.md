@@ -70,3 +70,13 @@ Two more patterns were added to that rule:
   Repetitions now keep their seed and time, and their snapshot unless a holder has written since. From its second request on, `SKIP LOCKED` may skip rows that have arrived meanwhile.
 - **A waiter missed what the holder of an advisory lock had written on another connection,** as Flyway does. Every release of an advisory lock now counts as a write.
 - **`SKIP LOCKED` replayed a block that had written,** so a loop of them took 1.5, 2.7 and 4.4 ms a row in its first, second and third 200 rows. A query that has not written runs again in place.
+- **A lost session lock seemed confirmed** by a `COMMIT` without a write, and by an unlock that only lowered its count. Neither released anything, so neither asked the master. Both now do.
+- **`COPY` of a query and `CREATE TABLE AS` ignored a locking clause.** Only a statement that the classifier marks gets a probe.
+
+## Open
+
+| gap | a fix would need |
+| --- | --- |
+| A rename, or another client's change of the key, escapes a row's lock. | The table's OID in the lock's key covers the rename. A row has no identity beside its key. |
+| Each failed `pg_try_advisory_…` takes a round trip. | A further execution that assumes refusals and lists candidates, as for `SKIP LOCKED`. |
+| Blocks that increment one row without a lock get serial keys out of commit order. | An implicit lock on the rows that a block has updated, before it draws a key. That adds a round trip to each such block, and limits a hot row to one block for each round trip. |

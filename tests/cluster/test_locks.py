@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import threading
 import zlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -74,6 +74,7 @@ def test_row_lock_modes_conflict_as_in_postgres(connection, other, rows, held_mo
     ("SELECT EXISTS (SELECT FROM {t} WHERE id = 3 FOR UPDATE)", [1, 2]),
     ("SELECT a.id, b.id FROM {t} a JOIN {t} b ON b.id = a.id + 2 FOR UPDATE", [2]),
     ("SELECT a.id FROM {t} a LEFT JOIN {t} b ON b.id = a.id + 1 WHERE a.id = 1 FOR UPDATE OF a", [2, 3]),
+    ("CREATE TABLE {t}_copy AS SELECT * FROM {t} WHERE id = 2 FOR UPDATE", [1, 3]),
     ("INSERT INTO {t} SELECT id + 10, value FROM {t} WHERE id = 1 FOR SHARE", [2, 3]),
     ("UPDATE {t} SET value = 'x' WHERE id = (SELECT id FROM {t} ORDER BY id LIMIT 1 FOR UPDATE)", [2, 3])])
 def test_statement_locks_the_rows_that_its_query_returns(connection, other, rows, query, free_ids):
@@ -452,3 +453,19 @@ def test_write_of_a_holder_that_was_cut_off_fails(three_sites, pool, fault, repa
             write.result()
         three_sites.get_node("c1").query("INSERT INTO t VALUES (3)")
         assert successor.execute("SELECT id FROM t ORDER BY id").fetchall() == [(1,), (3,)]
+
+
+@pytest.mark.parametrize("earlier_statement, confirmation", [
+    ("BEGIN", "COMMIT"), ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)")])
+def test_lost_session_lock_is_not_confirmed(three_sites, pool, earlier_statement, confirmation):
+    with three_sites.get_node("c1").connect() as holder, three_sites.get_node("a1").connect() as successor:
+        holder.execute("SET quorate.read_consistency = 'session'")
+        holder.execute(earlier_statement)
+        holder.execute("SELECT pg_advisory_lock(1)")
+        three_sites.control("cut c all")
+        successor.execute("SELECT pg_advisory_lock(1)")
+        outcome = pool.submit(holder.execute, confirmation)
+        wait([outcome], timeout=0.5)
+        three_sites.control("heal")
+        with pytest.raises(psycopg.OperationalError):
+            outcome.result()

@@ -179,6 +179,18 @@ void classify_assignments(const TokenCursor& cursor, uint32_t set_index, ParsedS
   }
 }
 
+bool starts_locking_clause(const TokenCursor& cursor, uint32_t index) {
+  return cursor.get_token(index).is("FOR") &&
+         cursor.get_token(index + 1).is_any({"UPDATE", "SHARE", "NO", "KEY"});
+}
+
+bool has_locking_clause(const TokenCursor& cursor) {
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (starts_locking_clause(cursor, index)) return true;
+  }
+  return false;
+}
+
 void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
   bool changes_rows = false;
   uint32_t set_index = 0;
@@ -190,7 +202,7 @@ void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
     if (set_index == 0 && token.is("SET")) set_index = index;
     changes_rows |= set_index != 0 || previous.is("DELETE");
     statement.returns_changed_rows |= changes_rows && token.is("RETURNING");
-    if (previous.is("FOR") && token.is_any({"UPDATE", "SHARE", "NO", "KEY"})) {
+    if (starts_locking_clause(cursor, index - 1)) {
       statement.locking = Locking::kRows;
     } else if (token.is("(") && previous.is_identifier() &&
                to_lower(previous.text).find("_advisory_") != std::string::npos) {
@@ -261,6 +273,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
   const Token& first = cursor.peek_token();
   if (first.is_any({"CREATE", "DROP", "ALTER"})) {
     statement.verb = read_definition_verb(cursor);
+    if (statement.verb == "CREATE TABLE" && has_locking_clause(cursor)) statement.locking = Locking::kRows;
   } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT"})) {
     statement.verb = to_upper(first.text);
   } else if (first.is("SET") && cursor.peek_token(1).is("CONSTRAINTS")) {

@@ -51,10 +51,14 @@ bool SessionLocks::has_explicit_transaction_locks() const {
          });
 }
 
+bool SessionLocks::has_session_locks() const {
+  return lease_ &&
+         std::ranges::any_of(*held_, [](const auto& entry) { return entry.second.session_count != 0; });
+}
+
 void SessionLocks::check_lease() {
   if (lease_ && lease_->is_lost) {
-    const bool has_session_lock =
-        std::ranges::any_of(*held_, [](const auto& entry) { return entry.second.session_count != 0; });
+    const bool has_session_lock = has_session_locks();
     has_lost_transaction_locks_ |= has_explicit_transaction_locks();
     held_->clear();
     transaction_locks_.clear();
@@ -140,7 +144,7 @@ Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition() {
   co_return acquisition;
 }
 
-std::vector<Lock> SessionLocks::apply_calls(const sql::LockProbe& probe) {
+std::optional<std::vector<Lock>> SessionLocks::apply_calls(const sql::LockProbe& probe) {
   for (const sql::LockProbe::Call& call : probe.get_calls()) {
     if (call.wait != LockWait::kNoWait || sql::find_held_lock(*held_, call.lock) != held_->end()) continue;
     throw SqlException(sql::kLockNotAvailable,
@@ -167,6 +171,7 @@ std::vector<Lock> SessionLocks::apply_calls(const sql::LockProbe& probe) {
       if (!std::exchange(hold.is_in_transaction, true)) transaction_locks_.push_back(found->first);
     }
   }
+  if (unlocked.empty()) return std::nullopt;
   erase_unneeded(unlocked);
   return unlocked;
 }

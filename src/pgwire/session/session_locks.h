@@ -17,6 +17,7 @@ class SessionLocks {
   // Also true until the end of a transaction that has lost its locks.
   bool has_locks() const { return lease_ != nullptr || has_lost_transaction_locks_; }
   bool has_explicit_transaction_locks() const;
+  bool has_session_locks() const;
   bool is_acquiring() const { return acquisition_ != nullptr; }
   // At least the index of the last write by the earlier holders of any lock that the connection has got.
   Index get_release_index() const { return release_index_; }
@@ -33,9 +34,9 @@ class SessionLocks {
     bool has_all_locks = false;
   };
   Task<Acquisition> finish_acquisition();
-  // Applies the calls of the final execution. Throws 55P03 if NOWAIT was refused. Returns the locks that the
-  // statement has unlocked, for confirm_release.
-  std::vector<sql::Lock> apply_calls(const sql::LockProbe& probe);
+  // Applies the calls of the final execution. Throws 55P03 if NOWAIT was refused. If the statement has
+  // lowered a lock's count, returns the locks that are no longer needed, for confirm_release.
+  std::optional<std::vector<sql::Lock>> apply_calls(const sql::LockProbe& probe);
   // Releases what the statement has requested and does not need.
   void release_statement_locks(bool has_failed);
 

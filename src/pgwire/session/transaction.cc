@@ -581,7 +581,9 @@ Task<> Transaction::commit_and_wait() {
     }
     if (!state_.has_write && !state_.has_used_snapshot && !context_.settings.get_values().request_id.empty())
       co_await look_up_request_id(/*is_linearizable=*/true);
-    if (!state_.has_write && had_locks) co_await confirm_transaction_locks();
+    const bool must_confirm_locks =
+        had_locks || (state_.status == TransactionStatus::kInBlock && context_.locks.has_session_locks());
+    if (!state_.has_write && must_confirm_locks) co_await confirm_transaction_locks();
     if (state_.has_write && has_deferred_locks()) co_await acquire_locks_for_command();
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();

@@ -230,8 +230,8 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   const std::shared_ptr<sql::LockProbe> probe = std::move(run.lock_probe);
   probe->drop_knowledge();
   if (locking.lists_changed_rows) list_updated_rows(*probe);
-  if (std::vector<sql::Lock> unlocked = locks.apply_calls(*probe); !unlocked.empty())
-    co_await locks.confirm_release(std::move(unlocked), barrier, /*is_session_level=*/true);
+  if (std::optional<std::vector<sql::Lock>> unlocked = locks.apply_calls(*probe))
+    co_await locks.confirm_release(std::move(*unlocked), barrier, /*is_session_level=*/true);
   has_failed = false;
   state_.is_snapshot_linearizable |= is_first && barrier.is_linearizable;
   co_return result;
@@ -300,7 +300,7 @@ Task<> Transaction::confirm_transaction_locks() {
     context_.locks.check_lease();
     co_await context_.locks.confirm_release(context_.locks.drop_transaction_locks(),
                                             context_.make_snapshot_request(),
-                                            /*is_session_level=*/false);
+                                            context_.locks.has_session_locks());
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
   }
