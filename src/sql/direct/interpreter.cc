@@ -21,18 +21,12 @@ bool may_be_number(std::string_view text) {
   return !text.empty();
 }
 
-// Returns false if that needs a conversion.
-[[gnu::always_inline]] inline bool try_apply_affinity(Datum& datum, char affinity) {
-  constexpr int64_t kMaxIntegralReal = (int64_t{1} << 47) - 1;
+// Only the columns of earlier releases and casts have kFloatAffinity, so SQLite applies that to every number.
+[[gnu::always_inline]] inline bool is_kept_by_affinity(const Datum& datum, char affinity) {
   if (datum.is_text()) return affinity < kNumericAffinity || !may_be_number(datum.get_bytes());
   if (affinity < kTextAffinity || datum.is_null() || datum.type == DatumType::kBlob) return true;
-  if (affinity == kTextAffinity) return false;
-  if (datum.type == DatumType::kReal)
-    return std::abs(datum.real) < 0x1p52 && datum.real != std::trunc(datum.real);
-  if (affinity != kFloatAffinity) return datum.is_integer();
-  if (datum.integer > kMaxIntegralReal || datum.integer < -kMaxIntegralReal) return false;
-  datum.type = DatumType::kIntegralReal;
-  return true;
+  if (affinity == kTextAffinity || affinity == kFloatAffinity) return false;
+  return datum.is_integer() || (datum.type == DatumType::kReal && datum.real != std::trunc(datum.real));
 }
 
 bool has_outcome(int outcomes, int result) {
@@ -135,10 +129,10 @@ void Interpreter::compute_arithmetic(const Instruction& instruction) {
   run_on_sqlite(instruction, {{instruction.p3}}, {{instruction.p1}, {instruction.p2}});
 }
 
-bool Interpreter::try_apply_affinities(const Instruction& instruction) {
-  Datum* datum = registers_ + instruction.p1;
+bool Interpreter::are_kept_by_affinities(const Instruction& instruction) {
+  const Datum* datum = registers_ + instruction.p1;
   for (const char affinity : instruction.constant.get_bytes()) {
-    if (!try_apply_affinity(*datum++, affinity)) return false;
+    if (!is_kept_by_affinity(*datum++, affinity)) return false;
   }
   return true;
 }
@@ -146,7 +140,7 @@ bool Interpreter::try_apply_affinities(const Instruction& instruction) {
 void Interpreter::make_record(const Instruction& instruction) {
   const std::span<const Datum> fields(registers_ + instruction.p1, instruction.p2);
   const std::optional<size_t> max_size =
-      try_apply_affinities(instruction) ? bound_record_size(fields) : std::nullopt;
+      are_kept_by_affinities(instruction) ? bound_record_size(fields) : std::nullopt;
   if (!max_size) {
     run_on_sqlite(instruction, {{instruction.p1, instruction.p2}, {instruction.p3}}, {});
     return;
@@ -177,6 +171,9 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
     const auto jump_if = [&](bool condition) {
       if (condition) next = instructions + p2;
     };
+    const auto get_frame_start = [&] {
+      return instructions + program_.frames[instruction.frame_index].first_address;
+    };
     switch (instruction.opcode) {
       case kNoop:
         break;
@@ -192,14 +189,16 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         if (violation_counts[0] != 0 || violation_counts[1] != 0) fall_back("foreign key");
         return;
       case kGoto:
+        count_work();
         jump_if(true);
         break;
       case kGosub:
-        registers[p1] = make_integer_datum(next - instructions);
+        registers[p1] = make_integer_datum(&instruction - get_frame_start());
         jump_if(true);
         break;
       case kReturn:
-        if (registers[p1].is_integer()) next = instructions + registers[p1].integer;
+        count_work();
+        if (registers[p1].is_integer()) next = get_frame_start() + registers[p1].integer + 1;
         break;
       case kInitCoroutine:
         registers[p1] = make_integer_datum(p3);
@@ -334,12 +333,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         compute_arithmetic(instruction);
         break;
       case kAffinity:
-        if (!try_apply_affinities(instruction))
+        if (!are_kept_by_affinities(instruction))
           run_on_sqlite(instruction, {{p1, static_cast<int>(instruction.constant.size)}}, {});
-        break;
-      case kRealAffinity:
-        if (registers[p1].is_integer() || registers[p1].type == DatumType::kIntegralReal)
-          registers[p1] = make_real_datum(registers[p1].get_real());
         break;
       case kMakeRecord:
         make_record(instruction);
@@ -395,10 +390,17 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         if (registers[p1].type == DatumType::kOpaque) run_on_sqlite(instruction, {{p1}}, {});
         break;
 
-      case kOpen:
-        start_move(p1).tree.open_tree(pages_, p2, get_order(instruction), instruction.flags != 0);
-        cursors_[p1].is_open = cursors_[p1].has_null_row = true;
+      case kOpen: {
+        Cursor& cursor = cursors_[p1];
+        cursor.forget_row();
+        if (instruction.count == 0 || !cursor.is_open ||
+            cursor.tree.get_root() != static_cast<PageNumber>(p2)) {
+          cursor.is_open = cursor.has_null_row = true;
+          cursor.matched_field_count = 0;
+        }
+        cursor.tree.open_tree(pages_, p2, get_order(instruction), instruction.flags != 0);
         break;
+      }
       case kClose:
         close_cursors(p1, 1);
         break;
@@ -449,6 +451,16 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
       case kNoConflict:
         jump_if(seek_key(instruction));
         break;
+      case kIfNoHope:
+        if (cursors_[p1].matched_field_count >= instruction.count) break;
+        jump_if(seek_key(instruction));
+        if (!cursors_[p1].has_null_row) cursors_[p1].matched_field_count = instruction.count;
+        break;
+      case kSeekHit: {
+        int& count = cursors_[p1].matched_field_count;
+        count = count < p2 ? p2 : std::min(count, p3);
+        break;
+      }
       case kDeferredSeek:
         if (Datum rowid = read_index_rowid(cursors_[p1]); !rowid.is_null())
           start_move(p3).deferred_rowid = rowid.integer;

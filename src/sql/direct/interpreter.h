@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/check.h"
 #include "sql/direct/arena.h"
 #include "sql/direct/btree_cursor.h"
 #include "sql/direct/program.h"
@@ -50,6 +51,7 @@ class Interpreter {
     std::optional<int64_t> deferred_rowid;
     BtreeCursor tree;
     int64_t sequence_number = 0;
+    int matched_field_count = 0;    // Of a key prefix that is known to exist. It is SQLite's seekHit.
     PageNumber temporary_root = 0;  // Of an ephemeral table that no other cursor uses.
   };
   // Holds ephemeral tables. They never reach the store.
@@ -73,8 +75,8 @@ class Interpreter {
   bool evaluate_comparison(const Instruction& instruction);
   bool evaluate_truth(const Instruction& instruction);
   void compute_arithmetic(const Instruction& instruction);
-  // Returns false if SQLite must apply them.
-  bool try_apply_affinities(const Instruction& instruction);
+  // Whether the affinities in P4 leave the registers from P1 on as they are.
+  bool are_kept_by_affinities(const Instruction& instruction);
   void make_record(const Instruction& instruction);
 
   // interpreter_calls.cc: all that runs other code.
@@ -133,6 +135,8 @@ class Interpreter {
   size_t max_arena_bytes_ = kArenaBytesBetweenPauses;
   void* cells_ = nullptr;  // SQLite's copies of the registers, from the first run_on_sqlite on.
   uint64_t delegated_count_ = 0;
+  uint64_t write_count_ = 0;  // Of entries, in any tree.
+  uint64_t sorted_row_count_ = 0;
   int trigger_depth_ = 0;
   Outcome outcome_;
 };

@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxSavedPageCount = 64;
 // Of all ephemeral tables and sorters. SQLite can move larger ones to files.
 constexpr size_t kMaxTemporaryPageCount = 64;
+// SQLite's merge sort is faster for more rows.
+constexpr uint64_t kMaxSortedRowCount = 64;
 
 // Reads the field of a Column instruction. `reader` is at `next_index`, which is not above that. Returns
 // false if the field needs more of the record's bytes.
@@ -119,6 +121,7 @@ void Interpreter::read_row_data(const Instruction& instruction) {
 void Interpreter::close_cursors(int first_index, int count) {
   for (Cursor& cursor : std::span(cursors_ + first_index, count)) {
     cursor.is_open = cursor.has_null_row = false;
+    cursor.matched_field_count = 0;
     cursor.forget_row();
     cursor.tree.close_tree();
   }
@@ -157,6 +160,7 @@ void Interpreter::clear_ephemeral_table(Cursor& cursor, PageNumber root) {
 
 // SQLite's sorter is stable too.
 void Interpreter::insert_into_sorter(const Instruction& instruction) {
+  if (++sorted_row_count_ > kMaxSortedRowCount) fall_back("large sort");
   count_work();
   Cursor& cursor = cursors_[instruction.p1];
   prepare_write(cursor);
@@ -176,6 +180,7 @@ void Interpreter::prepare_write(Cursor& writer) {
     fall_back("large ephemeral table");
   if (pages_.get_saved_page_count() > kMaxSavedPageCount) fall_back("many rewritten pages");
   writer.forget_row();
+  ++write_count_;
   if (!program_.has_cursors_on_one_tree) return;
   for (Cursor& cursor : std::span(cursors_, program_.cursor_count)) {
     if (&cursor == &writer || cursor.tree.get_root() != writer.tree.get_root()) continue;
@@ -196,10 +201,9 @@ void Interpreter::insert_row(const Instruction& instruction) {
     const std::vector<Datum>& fields = workspace_.fields;
     unpack_record(record, workspace_.fields);
     workspace_.new_values.clear();
-    for (const ObservedTable::Column& column : table->columns) {
-      if (column.field_index >= std::ssize(fields)) fall_back("malformed record");
-      workspace_.new_values.push_back(column.field_index < 0 ? make_integer_datum(rowid)
-                                                             : fields[column.field_index]);
+    for (const int field_index : table->field_indexes) {
+      if (field_index >= std::ssize(fields)) fall_back("malformed record");
+      workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(rowid) : fields[field_index]);
     }
     observe_change(
         *table, {SQLITE_INSERT, trigger_depth_, observed_rowid, observed_rowid, {}, workspace_.new_values});
@@ -228,16 +232,14 @@ void Interpreter::delete_row(const Instruction& instruction) {
     }
     workspace_.old_values.clear();
     workspace_.new_values.clear();
-    for (size_t index = 0; index < table->columns.size(); ++index) {
-      const auto [field_index, is_real] = table->columns[index];
+    for (size_t index = 0; index < table->field_indexes.size(); ++index) {
+      const int field_index = table->field_indexes[index];
       if (is_update)
         workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(new_rowid)
                                                         : registers_[instruction.p3 + 1 + index]);
       if (tree.is_table()) continue;
-      const Datum field =
-          std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum();
-      workspace_.old_values.push_back(is_real && field.is_integer() ? make_real_datum(field.get_real())
-                                                                    : field);
+      workspace_.old_values.push_back(
+          std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum());
     }
     observe_change(*table, {is_update ? SQLITE_UPDATE : SQLITE_DELETE, trigger_depth_, old_rowid, new_rowid,
                             workspace_.old_values, workspace_.new_values});

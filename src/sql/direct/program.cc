@@ -25,9 +25,9 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"Explain", {kNoop}},
       {"Transaction", {kNoop}},
       {"Trace", {kNoop}},
-      // These only skip searches that would find nothing.
-      {"SeekHit", {kNoop}},
-      {"IfNoHope", {kNoop}},
+      {"SeekHit", {kSeekHit, "c.."}},
+      {"IfNoHope", {kIfNoHope, "car"}},
+      // See adapt_register_operands.
       {"FilterAdd", {kNoop}},
       {"Filter", {kNoop}},
       {"Init", {kGoto, ".a."}},
@@ -84,7 +84,7 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"Subtract", {kSubtract, "rrr"}},
       {"Multiply", {kMultiply, "rrr"}},
       {"Affinity", {kAffinity, "r.."}},
-      {"RealAffinity", {kRealAffinity, "r.."}},
+      {"RealAffinity", {kUnaryOnSqlite, "r.."}},
       {"MakeRecord", {kMakeRecord, "r.r"}},
       {"ResultRow", {kResultRow, "r.."}},
       {"Cast", {kUnaryOnSqlite, "r.."}},
@@ -111,7 +111,7 @@ const absl::flat_hash_map<std::string_view, OpcodeRule>& get_rules() {
       {"AggFinal", {kUnaryOnSqlite, "r.."}},
       {"OpenRead", {kOpen, "c.."}},
       {"OpenWrite", {kOpen, "c.."}},
-      {"ReopenIdx", {kOpen, "c.."}},
+      {"ReopenIdx", {kOpen, "c..", 1}},
       {"OpenEphemeral", {kOpenEphemeral, "c.."}},
       {"SorterOpen", {kOpenEphemeral, "c.."}},
       {"OpenDup", {kOpenDup, "c.."}},
@@ -285,9 +285,11 @@ class Translator {
     using enum Opcode;
     switch (instruction.opcode) {
       case kNoop:
-        // The filter of a join also skips the loops in between, which may call functions.
-        return !source.is("Filter") ||
-               std::string_view(read_neighbor(scope, source, 1).opcode).ends_with("Found");
+        // Without a filter, the path must still call the same functions as SQLite. So a filter may spare only
+        // the search that follows it.
+        if (!source.is("Filter")) return true;
+        return read_neighbor(scope, source, 1).opcode == std::string_view("NotFound") &&
+               read_neighbor(scope, source, 1).p2 == source.p2;
       case kHalt:
         instruction.opcode = source.p1 != 0 ? kFail : scope.depth == 0 ? kHalt : kReturnFromTrigger;
         instruction.count = source.p2 == kIgnoreAction;
@@ -362,6 +364,7 @@ class Translator {
       case kFound:
       case kNotFound:
       case kNoConflict:
+      case kIfNoHope:
       case kIdxInsert:
         instruction.count = source.get_p4_integer();
         return instruction.opcode != kIdxInsert || (source.p5 & kIsPreformatted) == 0;
@@ -457,7 +460,9 @@ class Translator {
     for (const RowObserver::StoredColumn& column : table->layout->columns) {
       int has_real_affinity = 0;
       const int field_index = sqlite3_get_record_field(source.object, column.table_index, &has_real_affinity);
-      table->columns.push_back({field_index, has_real_affinity != 0});
+      // The hook would report such a key as a REAL, although the record may hold an integer.
+      if (column.is_key && has_real_affinity != 0 && !has_rowid) return nullptr;
+      table->field_indexes.push_back(field_index);
       if (column.is_key && !has_rowid)
         table->key_field_count = std::max<size_t>(table->key_field_count, field_index + 1);
     }
@@ -480,7 +485,7 @@ size_t Program::estimate_bytes() const {
       sizeof *this + instructions.capacity() * sizeof(Instruction) + frames.capacity() * sizeof(Frame);
   for (const auto& order : orders) byte_count += sizeof *order + order->fields.size() * sizeof(FieldOrder);
   for (const auto& table : tables)
-    byte_count += sizeof *table + table->columns.capacity() * sizeof(ObservedTable::Column);
+    byte_count += sizeof *table + table->field_indexes.capacity() * sizeof(int);
   return byte_count;
 }
 

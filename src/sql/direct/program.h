@@ -17,7 +17,8 @@ enum class Opcode : uint8_t {
   kHalt,
   kHaltIfNull,
   kGoto,
-  kGosub,
+  kGosub,  // As in SQLite, the register holds the Gosub's own address in its Frame. An Integer may load one
+           // too.
   kReturn,
   kInitCoroutine,
   kYield,
@@ -55,7 +56,6 @@ enum class Opcode : uint8_t {
   kSubtract,
   kMultiply,
   kAffinity,
-  kRealAffinity,
   kMakeRecord,
   kResultRow,
 
@@ -76,7 +76,7 @@ enum class Opcode : uint8_t {
   kCountFinal,
   kSumFinal,
 
-  kOpen,  // `object` is a KeyOrder, and `flags` is 1 for OpenWrite.
+  kOpen,  // `object` is a KeyOrder, and `flags` is 1 for OpenWrite. `count` is 1 for ReopenIdx.
   kClose,
   kNullRow,
   kIfNullRow,
@@ -94,6 +94,8 @@ enum class Opcode : uint8_t {
   kFound,
   kNotFound,
   kNoConflict,
+  kIfNoHope,
+  kSeekHit,
   kDeferredSeek,
   kFinishSeek,
   kColumn,
@@ -163,14 +165,9 @@ struct Frame {
 
 // A table whose changed rows go to the RowObserver.
 struct ObservedTable {
-  struct Column {
-    int field_index = 0;  // In the table's record, or -1 for the rowid.
-    bool has_real_affinity = false;
-  };
-
   std::shared_ptr<const RowObserver::TableLayout> layout;
-  std::vector<Column> columns;
-  size_t key_field_count = 0;  // Without a rowid: the first fields of the record, which hold the key.
+  std::vector<int> field_indexes;  // By column: in the table's record, or -1 for the rowid.
+  size_t key_field_count = 0;      // Without a rowid: the first fields of the record, which hold the key.
 };
 
 struct Program {

@@ -14,6 +14,9 @@ ALTER TABLE expenses RENAME TO costs; ALTER TABLE costs RENAME cents TO minor_un
 ALTER TABLE expenses DROP cents CASCADE; SELECT to_regclass('report_totals') IS NULL;
 DROP TABLE users CASCADE; INSERT INTO reports (id, user_id) VALUES (1, 99) RETURNING *; DROP TABLE IF EXISTS missing, reports, expenses CASCADE; SELECT count(*) FROM pg_views WHERE schemaname = 'public';
 CREATE TABLE Fees (Id SERIAL, Rate INT UNIQUE CHECK (Rate > 0)); CREATE INDEX ByRate ON Fees ((Rate + Id)); INSERT INTO Fees VALUES (1, 2); ALTER TABLE Fees RENAME Rate TO Price; ALTER TABLE Fees ALTER Price TYPE NUMERIC; SELECT * FROM Fees; DROP TABLE Fees; CREATE TABLE ByRate (a INT);
+CREATE VIEW Early AS SELECT id FROM users; CREATE OR REPLACE VIEW EARLY AS SELECT id, email FROM users; DROP VIEW early; CREATE VIEW early AS SELECT 1 AS a; SELECT * FROM early;
+CREATE TABLE c (n NUMERIC(6,1) DEFAULT 5, s TEXT DEFAULT 5); ALTER TABLE c ALTER n TYPE NUMERIC, ALTER s TYPE INT USING 1; INSERT INTO c DEFAULT VALUES RETURNING *;
+CREATE SCHEMA s; CREATE SCHEMA u; CREATE TABLE s.c (a INT); CREATE TABLE u.c (a INT); CREATE TABLE c (a INT); INSERT INTO s.c VALUES (1); INSERT INTO u.c VALUES (1), (2), (3); INSERT INTO c VALUES (1), (5); DELETE FROM u.c WHERE EXISTS (SELECT 1 FROM s.c WHERE s.c.a = u.c.a) RETURNING u.c.a; SELECT u.c.* FROM u.c; UPDATE c SET a = (SELECT s.c.a + 1 FROM s.c WHERE s.c.a = public.c.a) RETURNING public.c.*; SELECT (SELECT u.c.* FROM s.c), (SELECT to_json(u.c.*) FROM s.c), (SELECT u.c.a + public.c.a FROM c WHERE a = 2) FROM u.c; DELETE FROM u.c USING public.c p WHERE u.c.a = p.a RETURNING u.c.a; INSERT INTO u.c VALUES (7) RETURNING u.c.a, c.a; SELECT pg_catalog.pg_class.relkind FROM pg_class WHERE relname = 'c';
 TRUNCATE users CASCADE; SELECT count(*) FROM expenses;
 CREATE TABLE c (id SERIAL, n INT); INSERT INTO c (n) VALUES (1), (2); TRUNCATE c, rates RESTART IDENTITY; INSERT INTO c (n) VALUES (3) RETURNING *;
 CREATE OR REPLACE VIEW v AS SELECT id FROM users; CREATE VIEW v2 AS SELECT * FROM v; CREATE OR REPLACE VIEW v AS SELECT manager_id AS id, email FROM users; SELECT * FROM v; SELECT * FROM v2 ORDER BY id;
@@ -38,6 +41,7 @@ ALTER TABLE expenses ADD PRIMARY KEY (cents);
 ALTER TABLE expenses ADD k INT PRIMARY KEY;
 ALTER TABLE expenses ADD FOREIGN KEY (currency) REFERENCES rates;
 ALTER TABLE expenses ADD FOREIGN KEY (merchant) REFERENCES users (name);
+ALTER TABLE expenses ADD FOREIGN KEY (report_id) REFERENCES users (manager_id) NOT VALID;
 ALTER TABLE expenses DROP CONSTRAINT missing;
 ALTER TABLE expenses DROP cents;
 ALTER TABLE users DROP CONSTRAINT users_pkey;
@@ -60,3 +64,7 @@ CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE c (m mood); INSERT INTO c SELECT 
 CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE c (m mood); DROP TYPE mood;
 CREATE OR REPLACE VIEW report_totals AS SELECT 1 AS id;
 SELECT 'missing'::regclass;
+SELECT other.users.id FROM users;
+
+-- expect: answer or refusal
+CREATE TABLE c (a INT, b INT); INSERT INTO c VALUES (1, 2); ALTER TABLE c ALTER a TYPE BIGINT USING b, ALTER b TYPE BIGINT USING a; SELECT * FROM c;
