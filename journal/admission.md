@@ -270,3 +270,15 @@ So the two are equal there. The new design stays for its backpressure and its be
 | `storm-failover --seconds 6` | 53,200; 35,500 without the master | 83%; 55% | p99 46.5 ms on a floor of 40 |
 
 e1da65a kept 33 to 67% of a lower peak. Each front end used a whole CPU, for 140,000 refusals and 8,000 reads a second, and the clients still had 160,000 to 260,000 timeouts a second.
+
+**The limit was three times too high,** which caused those timeouts. A trace showed 3,100 outstanding writes at 26,000 a second, which is 120 ms, beside a measured latency of 41. While refusing, a round sampled only the first completions of the writes
+that it had admitted, and the master's lanes take turns, so those were the fastest. The model has one queue, and cannot show that. `retry-storm --rate 56000 --seconds 6`, where 56,000 was the saturated rate, with 0.1 to 1.1 CPUs stolen:
+
+| variant | goodput in the two halves of two runs, thousands a second | timeouts in the second half, thousands |
+| --- | --- | --- |
+| as above | 47.7 and 40.7; 51.3 and 36.5 | 387; 567 |
+| the means cover all completions | 41.1 and 45.3; 48.3 and 44.5 | 78; 96 |
+| **and the rate is measured, not the limit divided by the latency** | 49.0 and 47.5; 50.5 and 51.3 | 52; 40 |
+
+That is 85 to 92% of the peak. The second row without reserved CPUs gave 50.8 and 49.2 in one run, so the reservation may cost something in a storm. `storm-failover` was not run again.
+`starvation --rate 55000` acknowledged 28,000 to 34,000 commands a second, each with its own job.

@@ -79,3 +79,6 @@ Short rounds gain about 1 ms at p50 and 2 at p99, for 11 µs on the master. Neit
 The reservation helped under overload. At 100,000 offered the median second acknowledged 85,000 with it and 79,000 without, in one run each. With 7 to 9 CPUs stolen, 120,000 offered gave about 60,000 and 50,000.
 
 The target of 15 ms is missed, and so is the peak. At 80,000 a second the master's three workers are 90% busy, at 34 µs a command; its network thread takes 7 µs, the front end 7 and compression 3. So execution is the bottleneck, and it costs twice as much in a cluster as in `engine_benchmark`.
+
+On another host, runs of 8 s had a p99 of 17.8 and 17.4 ms. Without the workers' spin it was 17.4 and 17.6, the master took 65 to 67 µs instead of 68 to 70, and the peak was the same; the spin stays until that is repeated. A second worker at 200 µs gave 17.9.
+`connections --seconds 4` had a p99 of 27.6 ms. While all reconnected it was 980 ms, with the wait for a connection.

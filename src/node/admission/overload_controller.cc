@@ -118,11 +118,11 @@ double OverloadController::get_completion_rate() const {
 }
 
 // Little's law, with the longest recent delay outside the queue.
-double OverloadController::estimate_write_count(double completion_rate, Duration queue_delay) const {
+double OverloadController::estimate_write_count(Duration queue_delay) const {
   Duration path_delay{};
   for (const Round& round : recent_rounds_)
     path_delay = std::max(path_delay, round.get_latency() - round.get_queue_delay());
-  return completion_rate * Seconds(path_delay + queue_delay).count();
+  return completion_rate_ * Seconds(path_delay + queue_delay).count();
 }
 
 void OverloadController::set_pausing_limit(const Load& load, TimePoint now) {
@@ -130,7 +130,7 @@ void OverloadController::set_pausing_limit(const Load& load, TimePoint now) {
   const Duration queue_delay = load.is_any_node_refusing ? kTargetQueueDelay * 3 / 2 : kPausingQueueDelay;
   // The latency of a flood is not a measure of its path.
   set_limit(has_flood() ? completion_rate_ * Seconds(min_path_delay_.get_minimum() + queue_delay).count()
-                        : estimate_write_count(completion_rate_, queue_delay),
+                        : estimate_write_count(queue_delay),
             /*refuses=*/false);
   // Paused pipelines keep the count near the limit, on either side of it.
   const size_t near_count = limit_->write_count * 3 / 4;
@@ -158,16 +158,16 @@ void OverloadController::adjust_refusing_limit(uint64_t refusal_count, size_t or
   const Round& previous_round = recent_rounds_[recent_rounds_.size() - 2];
   const Round& round = recent_rounds_.back();
   const auto write_count = static_cast<double>(limit_->write_count);
-  const double rate = write_count / Seconds(std::max<Duration>(round.get_latency(), milliseconds(1))).count();
   const auto entry_count =
       static_cast<double>(round.last_index - std::min(previous_round.last_index, round.last_index));
-  const double log_rate =
-      previous_round.completion_count == 0 ? rate : entry_count / Seconds(round.end - round.start).count();
+  const double log_rate = previous_round.completion_count == 0
+                              ? completion_rate_
+                              : entry_count / Seconds(round.end - round.start).count();
   // Nodes and priorities that keep a number of writes in one queue get rates in the same proportion, whatever
   // their round trips.
   const double queued_count = log_rate * Seconds(kTargetQueueDelay).count() * get_weight(priority_) /
                               static_cast<double>(get_weight(Priority::kNormal) * origin_count);
-  double factor = (estimate_write_count(rate, kTargetQueueDelay / 2) + queued_count) / write_count;
+  double factor = (estimate_write_count(kTargetQueueDelay / 2) + queued_count) / write_count;
   if (round.get_queue_delay() < kTargetQueueDelay / 2) factor = std::max(factor, kEmptyQueueLimitFactor);
   if (factor > 1 ? refusal_count == 0 || round.get_queue_delay() > 2 * kTargetQueueDelay
                  : !has_standing_queue())

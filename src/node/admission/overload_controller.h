@@ -85,7 +85,7 @@ class OverloadController {
   bool detect_storm(const Load& load, TimePoint now);
   double get_completion_rate() const;
   // The outstanding writes with which the last round would have had `queue_delay`.
-  double estimate_write_count(double completion_rate, Duration queue_delay) const;
+  double estimate_write_count(Duration queue_delay) const;
   void set_pausing_limit(const Load& load, TimePoint now);
   void start_refusals(TimePoint now);
   void adjust_refusing_limit(uint64_t refusal_count, size_t origin_count);
