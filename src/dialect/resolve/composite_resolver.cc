@@ -74,10 +74,10 @@ void Resolver::resolve_row_fields(std::span<Expression> fields, const Scope& sco
             ? scope.find_source(get_qualifier(field))
             : nullptr;
     if (source != nullptr) {
+      const std::string_view qualifier = cursor_.get_text({field.range.begin, field.token_index});
       std::vector<std::string> references;
       for (const ResolvedColumn& column : source->columns) {
-        if (!column.is_hidden)
-          references.push_back(quote_identifier(source->name) + "." + quote_identifier(column.name));
+        if (!column.is_hidden) references.push_back(std::string(qualifier) + quote_identifier(column.name));
       }
       restart_translation(cursor_, {{field.range, fmt::to_string(fmt::join(references, ", "))}});
     }

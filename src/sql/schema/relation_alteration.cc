@@ -230,7 +230,11 @@ CatalogEntry get_subject(TransactionContext& context, const Token& keyword, cons
 void check_type_changes_independent(TokenCursor cursor) {
   std::vector<std::string> changed_columns;
   do {
-    if (cursor.accept_token("ALTER")) {
+    if (cursor.accept_token("DROP") && !cursor.peek_token().is("CONSTRAINT")) {
+      cursor.accept_token("COLUMN");
+      cursor.accept_sequence({"IF", "EXISTS"});
+      changed_columns.push_back(cursor.read_name());
+    } else if (cursor.accept_token("ALTER")) {
       cursor.accept_token("COLUMN");
       const std::string column = cursor.read_name();
       if (cursor.accept_token("TYPE") || cursor.accept_sequence({"SET", "DATA", "TYPE"})) {
@@ -240,7 +244,7 @@ void check_type_changes_independent(TokenCursor cursor) {
                                        : quote_identifier(column);
         if (std::ranges::any_of(changed_columns,
                                 [&](const std::string& name) { return reads_column(source, name); })) {
-          cursor.throw_unsupported(begin, "reading a column whose type an earlier action changes",
+          cursor.throw_unsupported(begin, "reading a column that an earlier action drops or converts",
                                    "Put this action first, or use a statement for each.");
         }
         changed_columns.push_back(column);
