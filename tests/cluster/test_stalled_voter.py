@@ -85,8 +85,9 @@ def test_status_does_not_count_a_voter_that_keeps_restarting(deploy, tmp_path):
     for failure_count in (1, 2):
         faults.fail_next_flush("*.log")
         master.query(f"CREATE TABLE items_{failure_count} (id INTEGER)")
-        wait_until(lambda: node.is_healthy() and node.get_status()["failure_count"] == failure_count
-                   and node.get_status()["can_vote"], "c1 has restarted and votes")
+        expected = {"failure_count": failure_count, "can_serve": True, "can_vote": True}
+        wait_until(lambda: all(node.get_status().get(key) == value for key, value in expected.items()),
+                   "c1 has restarted and votes")
         report = deployment.run_command("status", "--wait-seconds", 60 if failure_count == 1 else 0,
                                         expected_exit_code=failure_count - 1)
     assert "c1 keeps restarting" in report and "can lose any one site: no" in report
