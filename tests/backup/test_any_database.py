@@ -25,9 +25,11 @@ CREATE TABLE shadowed (rowid TEXT, oid TEXT, _rowid_ TEXT);
 INSERT INTO shadowed VALUES ('a', 'b', 'c');
 CREATE TABLE "12" (id INTEGER PRIMARY KEY AUTOINCREMENT, "it's" TEXT);
 INSERT INTO "12" VALUES (-2147483648, 'first'), (5, 'last');
+CREATE TABLE wide_key (id BIGINT PRIMARY KEY, note TEXT);
+INSERT INTO wide_key VALUES (-9223372036854775807 - 1, 'first'), (5, 'last');
 """
 UNUSUAL_QUERIES = ["SELECT * FROM late_key", "SELECT id, body, price, note FROM documents",
-                   'SELECT * FROM "12"', "SELECT * FROM shadowed"]
+                   'SELECT * FROM "12"', "SELECT * FROM shadowed", "SELECT * FROM wide_key"]
 
 
 @pytest.fixture

@@ -60,6 +60,9 @@ def test_statistics_give_the_same_rowids_after_a_restart(start_cluster):
 
 @pytest.mark.parametrize("statement, refusal_sqlstate", [
     (f"INSERT INTO {{0}} VALUES ({2**31 - 1}, 'last'); INSERT INTO {{0}} (value) VALUES ('next')", "22003"),
+    ("CREATE TABLE {0}_rowids (value TEXT); "
+     f"INSERT INTO {{0}}_rowids (rowid) VALUES ({2**63 - 1}); "
+     "INSERT INTO {0}_rowids VALUES ('next')", "22003"),
     ("INSERT INTO {0} (value) VALUES (last_insert_rowid() || ' ' || changes())", "55000"),
     ("INSERT INTO {0} (value) VALUES (total_changes())", "42883"),
     ("INSERT INTO {0} (value) VALUES (sqlite_version())", "42883"),
