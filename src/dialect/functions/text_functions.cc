@@ -10,6 +10,7 @@
 #include "dialect/functions/patterns.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/syntax/identifiers.h"
 
 namespace quorate::sql {
 namespace {
@@ -79,17 +80,22 @@ Value pad_character_value(Arguments arguments) {
   return text;
 }
 
-std::string format_argument(Value& argument, bool is_literal) {
-  if (std::holds_alternative<Null>(argument)) return is_literal ? "NULL" : "";
+std::string format_argument(Value& argument, char conversion) {
+  if (std::holds_alternative<Null>(argument)) {
+    if (conversion == 'I')
+      throw SqlException(sqlstate::kNullValueNotAllowed,
+                         "null values cannot be formatted as an SQL identifier");
+    return conversion == 'L' ? "NULL" : "";
+  }
   const std::string& text = get_text_argument(argument);
-  if (!is_literal) return text;
+  if (conversion != 'L') return conversion == 'I' ? format_identifier(text) : text;
   return fmt::format("{}'{}'", contains_character(text, '\\') ? "E" : "",
                      replace_all(replace_all(text, "\\", "\\\\"), "'", "''"));
 }
 
-// PostgreSQL's format, with the specifiers %[position$][-][width]s, the same with L, and %%.
+// PostgreSQL's format, with the specifiers %[position$][-][width]s, the same with I or L, and %%.
 Value format_text(Arguments arguments) {
-  static const RE2 kSpecifier(R"((?:(\d{1,9})\$)?(-*)(\d{0,9})([sL]))");
+  static const RE2 kSpecifier(R"((?:(\d{1,9})\$)?(-*)(\d{0,9})([sIL]))");
   if (arguments.empty() || std::holds_alternative<Null>(arguments[0])) return {};
   std::string output;
   size_t argument_index = 0;
@@ -107,14 +113,14 @@ Value format_text(Arguments arguments) {
     char conversion = 0;
     if (!RE2::Consume(&rest, kSpecifier, &position, &flags, &width, &conversion)) {
       throw SqlException(Error{.sqlstate = sqlstate::kDataException,
-                               .message = "format() supports only the specifiers %s, %L and %%",
+                               .message = "format() supports only the specifiers %s, %I, %L and %%",
                                .hint = "Use printf() for specifiers such as %d and %.2f."});
     }
     argument_index = position.empty() ? argument_index + 1 : std::stoul(position);
     if (argument_index == 0 || argument_index >= arguments.size())
       throw SqlException(sqlstate::kDataException,
                          fmt::format("format() has no argument {}", argument_index));
-    std::string field = format_argument(arguments[argument_index], conversion == 'L');
+    std::string field = format_argument(arguments[argument_index], conversion);
     const auto unpadded_size = std::ssize(field);
     if (!width.empty()) pad_with_spaces(field, std::stol(width));
     if (flags.empty()) std::ranges::rotate(field, field.begin() + unpadded_size);

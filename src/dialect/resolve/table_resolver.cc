@@ -198,11 +198,21 @@ DeclaredType choose_column_type(const ValueType& result) {
   return type;
 }
 
+// Whether `cursor` is at the AS of CREATE TABLE AS, or at the column names before it.
+bool precedes_table_query(const TokenCursor& cursor) {
+  uint32_t index = cursor.get_index();
+  if (!cursor.get_token(index).is("(")) return cursor.get_token(index).is("AS");
+  do {
+    if (!cursor.get_token(++index).is_identifier()) return false;
+  } while (cursor.get_token(++index).is(","));
+  return cursor.get_token(index).is(")") && cursor.get_token(index + 1).is("AS");
+}
+
 }  // namespace
 
 void Resolver::translate_create_table() {
   const TableReference name = parse_new_name();
-  if (cursor_.accept_token("AS")) return translate_create_table_as(name.name);
+  if (precedes_table_query(cursor_)) return translate_create_table_as(name.name);
   TableDefinition table = parser_.parse_table_definition();
   rewriter_.erase_range(skip_storage_parameters(cursor_));
   if (cursor_.peek_token().is_any({"PARTITION", "INHERITS"}))
@@ -213,10 +223,25 @@ void Resolver::translate_create_table() {
 // SQLite would declare the new columns by their affinity alone, so the statement becomes a CREATE TABLE and
 // an INSERT.
 void Resolver::translate_create_table_as(const std::string& table_name) {
+  const uint32_t name_end = cursor_.get_index();
+  std::vector<std::string> column_names;
+  if (cursor_.accept_token("(")) {
+    do {
+      column_names.push_back(cursor_.read_name());
+    } while (cursor_.accept_token(","));
+    cursor_.expect_token(")");
+  }
+  cursor_.expect_token("AS");
   const uint32_t query_begin = cursor_.get_index();
   Query query = parser_.parse_query();
+  const bool has_data = !cursor_.accept_sequence({"WITH", "NO", "DATA"});
+  if (has_data) cursor_.accept_sequence({"WITH", "DATA"});
   cursor_.expect_end();
-  const ResolvedColumns columns = resolve_query(query, {}, {});
+  rewriter_.erase_range({query.range.end, cursor_.get_index()});
+  ResolvedColumns columns = resolve_query(query, {}, {});
+  if (column_names.size() > columns.size())
+    cursor_.throw_error(name_end, sqlstate::kSyntaxError, "too many column names were specified");
+  for (size_t index = 0; index < column_names.size(); ++index) columns[index].name = column_names[index];
   constexpr const char* kHint = "Create the table first, and fill it with INSERT ... SELECT.";
   std::vector<std::string> names;
   std::vector<std::string> definitions;
@@ -241,10 +266,11 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
     values.push_back(rewriter_.render_range(value.range));
   }
   context_.table_definition =
-      fmt::format("{} ({})", cursor_.get_text({0, query_begin - 1}), fmt::join(definitions, ", "));
+      fmt::format("{} ({})", cursor_.get_text({0, name_end}), fmt::join(definitions, ", "));
   rewriter_.overwrite_range({0, query_begin}, fmt::format("INSERT INTO {} ", quote_identifier(table_name)));
   rewriter_.wrap_range(query.range, fmt::format("WITH {}({}) AS (", kSourceTableName, fmt::join(names, ", ")),
-                       fmt::format(") SELECT {} FROM {}", fmt::join(values, ", "), kSourceTableName));
+                       fmt::format(") SELECT {} FROM {}{}", fmt::join(values, ", "), kSourceTableName,
+                                   has_data ? "" : " LIMIT 0"));
 }
 
 // The executor splits a client's ALTER TABLE into actions, and generates a statement for each that needs

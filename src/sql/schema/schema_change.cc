@@ -175,7 +175,12 @@ bool is_create_table_as(const StatementPlan& plan) {
   Tokenizer tokenizer(plan.get_text());
   Token token = tokenizer.read_token();
   while (token.kind != TokenKind::kEnd && !token.is_any({"(", "AS"})) token = tokenizer.read_token();
-  return token.is("AS");
+  if (!token.is("(")) return token.is("AS");
+  do {
+    if (!tokenizer.read_token().is_identifier()) return false;
+    token = tokenizer.read_token();
+  } while (token.is(","));
+  return token.is(")") && tokenizer.read_token().is("AS");
 }
 
 std::string change_schema(TransactionContext& context, StatementPlan& plan,

@@ -24,3 +24,5 @@ SELECT lcm(2147483647, 2147483646);
 -- expect: answer or refusal
 SELECT regexp_match('January 5', '(Jan|January)(.*)');
 SELECT regexp_match('abc123', '(.*?)(\d+)');
+SELECT format('%I.%I %8I|%1$-3I|', 'a', 'B"c', 'select');
+SELECT format('%I', NULL);
