@@ -21,6 +21,17 @@ A slower run also has more jobs a command, since they come due by time.
 
 The goals of 32 and 22 µs, and of 80,000 appends a second, are **missed**. Execution is now about a third of a node's time.
 
+## Statements that were slower
+
+Both paths alternated in one process, on a table of 50,000 rows. Of 24 shapes, these five were slower than on SQLite. Now all take 0.2 to 1.04 times its time,
+and reads and updates by key 0.7 to 0.9.
+
+| shape | ratio at first | cause and change |
+| --- | --- | --- |
+| a join that finds the same few rowids | 5.1 | Each search began at the root. It now tries the current entry and leaf. |
+| `INSERT … SELECT avg(x)` | 2.9 | Each row ran one instruction on SQLite. A statement now falls back after 256 of those, and 8 more for each write. |
+| a sort of 100; 3,000; 12,000 rows | 1.1; 1.6; 1.3 | A b-tree sorts more slowly than SQLite's merge sort. A sort now falls back after 64 rows. |
+
 ## Each smaller change
 
 These are callgrind's instructions a command on a follower, without link-time optimization, by the functions that each change touches. Together they took 66,900 to 57,300, before page hashes added 4,600.
@@ -35,6 +46,27 @@ These are callgrind's instructions a command on a follower, without link-time op
 | balancing replaces one divider in place | part of 3,300 |
 
 They were not timed one by one: the host's speed varied by more than any of them gains. The prototype's decoder for repeated shapes was left out. It would be a second decoder, for at most 2,300 instructions.
+
+## A worker's time in a cluster
+
+`perf` sampled three nodes under `burst` at 40,000 a second, on a host whose CPUs were all busy, without link-time optimization. The shares are by symbol.
+
+| part | master | follower |
+| --- | --- | --- |
+| the SQL layer: arguments, fingerprints, digest, jobs, decoding | 20% | 19% |
+| copying and prefetching pages | 14% | 12% |
+| b-tree searches and changes | 13% | 12% |
+| interpreter | 9% | 9% |
+| scheduling and sequencing | 9% | 7% |
+| record store | 7% | 2% |
+| finding page versions | 5% | 5% |
+| hashing pages | 4% | 4% |
+| installation and snapshots | 4% | 4% |
+| spinning, and reading the clock | 4% | 12% |
+| zstd, allocator, kernel and the rest | 11% | 14% |
+
+No new part explains the distance from the prototype's 8 µs, which was one saturated worker on a quiet host; on a busy one it took 13 to 16.
+Several workers passing hot pages between cores are the likely rest, but that was not measured.
 
 ## The roofline
 

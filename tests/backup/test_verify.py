@@ -66,7 +66,7 @@ def test_cluster_with_emulated_links_is_reached(tmp_path):
 
 @pytest.mark.parametrize("original, expected_pattern", [
     ("note-one", r'node b1 differs in table "notes"'),
-    ("default-one", r'node b1 differs in definition of "notes"'),
+    ("('default-one", r'node b1 differs in definition of "notes"'),
     ("TAG-ONE", r"node b1 was not compared: .* missing from index tags_by_text"),
 ])
 def test_difference_names_the_node_and_the_table(deployment, tmp_path, original, expected_pattern):
