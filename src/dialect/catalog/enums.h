@@ -8,6 +8,8 @@ namespace quorate::sql {
 
 // Takes a text and the result of format_enum_name, and applies check_label.
 inline constexpr const char* kLabelCheckFunction = "quorate_label";
+// Takes the same arguments, and applies format_ordered_label.
+inline constexpr const char* kOrderedLabelFunction = "quorate_ordered_label";
 
 // Throws 22P02 unless `text` is a label of the enum.
 void check_label(Schema& schema, Type type, const std::string& text);

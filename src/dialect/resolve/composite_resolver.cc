@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/enums.h"
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/statement.h"
@@ -16,8 +17,11 @@ std::string format_record(std::span<Expression* const> fields, std::span<const s
   std::vector<std::string> arguments;
   for (size_t index = 0; index < fields.size(); ++index) {
     const Type type = prepare_typed_value(*fields[index], coercer);
-    arguments.push_back(fmt::format("{}, {}, {}", quote_literal(names[index]), static_cast<uint32_t>(type),
-                                    rewriter.render_range(fields[index]->range)));
+    std::string value = rewriter.render_range(fields[index]->range);
+    if (is_enum_type(type))
+      value = fmt::format("{}({}, '{}')", kOrderedLabelFunction, value, format_enum_name(type));
+    arguments.push_back(
+        fmt::format("{}, {}, {}", quote_literal(names[index]), static_cast<uint32_t>(type), value));
   }
   return fmt::format("quorate_record({})", fmt::join(arguments, ", "));
 }

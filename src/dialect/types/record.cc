@@ -1,5 +1,7 @@
 #include "dialect/types/record.h"
 
+#include <fmt/format.h>
+
 #include "base/error.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
@@ -8,6 +10,19 @@
 #include "dialect/types/wire_format.h"
 
 namespace quorate::sql {
+
+namespace {
+
+// A view that an earlier release translated builds records with plain labels.
+constexpr char kOrderedLabelMarker = '\x01';
+constexpr size_t kPositionDigitCount = 16;
+
+}  // namespace
+
+std::string format_ordered_label(int64_t position, std::string_view label) {
+  const uint64_t biased_position = static_cast<uint64_t>(position) ^ (uint64_t{1} << 63);
+  return fmt::format("{}{:0{}x}{}", kOrderedLabelMarker, biased_position, kPositionDigitCount, label);
+}
 
 std::vector<RecordField> parse_record(std::string_view text) {
   std::optional<std::vector<Value>> values = parse_stored_array(text);
@@ -20,6 +35,8 @@ std::vector<RecordField> parse_record(std::string_view text) {
     const auto* oid = std::get_if<int64_t>(&field[1]);
     if (name == nullptr || oid == nullptr) throw_invalid_input(text, Type::kRecord);
     const auto type = static_cast<Type>(*oid);
+    auto* label = is_enum_type(type) ? std::get_if<std::string>(&field[2]) : nullptr;
+    if (label != nullptr && label->starts_with(kOrderedLabelMarker)) label->erase(0, 1 + kPositionDigitCount);
     // The escapes of a nested record double at each level, so the size of `text` bounds this recursion.
     convert_value(field[2], {.type = type, .is_exact = type == Type::kNumeric});
     fields.push_back({*name, type, std::move(field[2])});

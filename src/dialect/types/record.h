@@ -16,6 +16,9 @@ struct RecordField {
   Value value;  // A NUMERIC has its exact form.
 };
 
+// An enum's `label` as a record stores it: behind its `position`, so that the texts sort in the enum's order.
+std::string format_ordered_label(int64_t position, std::string_view label);
+
 // Throws SqlException unless `text` is a record's stored form.
 std::vector<RecordField> parse_record(std::string_view text);
 

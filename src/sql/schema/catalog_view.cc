@@ -7,6 +7,7 @@
 #include "dialect/catalog/object_references.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
+#include "dialect/types/record.h"
 #include "sql/virtual_table.h"
 
 namespace quorate::sql {
@@ -92,6 +93,14 @@ Value check_enum_label(TransactionContext& context, std::span<Value> arguments) 
   return std::move(arguments[0]);
 }
 
+Value order_enum_label(TransactionContext& context, std::span<Value> arguments) {
+  if (arguments[0] == Value()) return {};
+  const Type type = parse_declared_type(get_text(arguments[1])).type;
+  const std::string& label = get_text_argument(arguments[0]);
+  check_label(context.schema, type, label);
+  return format_ordered_label(context.schema.find_enum(type)->positions.at(label), label);
+}
+
 }  // namespace
 
 void register_catalog_access(TransactionContext& context) {
@@ -101,6 +110,9 @@ void register_catalog_access(TransactionContext& context) {
   });
   context.connection.register_function(kLabelCheckFunction, 2, 0, [&context](std::span<Value> arguments) {
     return check_enum_label(context, arguments);
+  });
+  context.connection.register_function(kOrderedLabelFunction, 2, 0, [&context](std::span<Value> arguments) {
+    return order_enum_label(context, arguments);
   });
 }
 

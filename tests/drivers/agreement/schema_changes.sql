@@ -68,3 +68,4 @@ SELECT other.users.id FROM users;
 
 -- expect: answer or refusal
 CREATE TABLE c (a INT, b INT); INSERT INTO c VALUES (1, 2); ALTER TABLE c ALTER a TYPE BIGINT USING b, ALTER b TYPE BIGINT USING a; SELECT * FROM c;
+CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy'); CREATE TABLE c (m mood, id INT); INSERT INTO c VALUES ('ok', 1), ('happy', 2), ('sad', 3), (NULL, 4); CREATE VIEW v AS SELECT string_agg(c::text, '' ORDER BY c) AS texts, jsonb_agg(c ORDER BY ROW(m) DESC) AS objects FROM c; SELECT * FROM v;
