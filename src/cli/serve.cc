@@ -16,6 +16,7 @@
 #include "cli/node_endpoints.h"
 #include "cli/signals.h"
 #include "node/failure_handler.h"
+#include "node/restart_state.h"
 #include "pgwire/server/server.h"
 #include "tools/bench/computed/computed_file.h"
 #include "tools/emulator/network_namespace.h"
@@ -161,6 +162,7 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
     sql_server.stop();
     node->hand_over();
     sql_server.wait_until_drained(kClientDrainTimeout);
+    node::end_run(options.data_directory);
     exit_process(EXIT_SUCCESS);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());

@@ -5,6 +5,7 @@
 #include "node/environment_check.h"
 #include "node/failure_handler.h"
 #include "node/member_marker.h"
+#include "node/restart_state.h"
 #include "node/runtime.h"
 #include "node/upgrade/directory_upgrade.h"
 #include "storage/damage_state.h"
@@ -41,6 +42,7 @@ Node::Node(FileSystem& file_system, const ClusterConfig& config, const std::stri
   try {
     if (upgrade_directory(config, config.get_node(node_name), *directory_) == UpgradeResult::kRestartRequired)
       on_restart_required();
+    begin_run(data_directory);
     runtime_ = std::make_unique<Runtime>(config, node_name, *directory_, std::move(on_restart_required));
   } catch (const StorageError& error) {
     handle_failure(error);

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <cstdlib>
+#include <fstream>
 
 #include "base/codec.h"
 
@@ -31,8 +32,17 @@ std::optional<Value> import_value(std::string_view name) {
 }
 
 // Read before main, since getenv must not overlap another thread's setenv.
-const FailureHistory kFailureHistory =
-    import_value<FailureHistory>(kFailureHistoryName).value_or(FailureHistory());
+const std::optional<FailureHistory> kInheritedHistory = import_value<FailureHistory>(kFailureHistoryName);
+FailureHistory failure_history = kInheritedHistory.value_or(FailureHistory());
+
+constexpr const char* kRunFileName = "running";
+
+// Clock starts again with the machine.
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
 
 }  // namespace
 
@@ -50,8 +60,31 @@ void export_failure_history(const FailureHistory& history) {
   export_value(kFailureHistoryName, history);
 }
 
+void begin_run(const std::filesystem::path& data_directory) {
+  const std::string boot_id = read_boot_id();
+  std::string stored_boot_id;
+  FailureHistory stored;
+  std::ifstream file(data_directory / kRunFileName);
+  if (!kInheritedHistory &&
+      file >> stored_boot_id >> stored.failure_count >> stored.last_failure_us >>
+          stored.previous_failure_us &&
+      stored_boot_id == boot_id) {
+    stored.record_failure(Clock::now());
+    failure_history = stored;
+  }
+  export_failure_history(failure_history);  // So that a restart for a snapshot counts as no failure.
+  std::ofstream(data_directory / kRunFileName)
+      << fmt::format("{} {} {} {}\n", boot_id, failure_history.failure_count, failure_history.last_failure_us,
+                     failure_history.previous_failure_us);
+}
+
+void end_run(const std::filesystem::path& data_directory) {
+  std::error_code ignored;
+  std::filesystem::remove(data_directory / kRunFileName, ignored);
+}
+
 const FailureHistory& get_failure_history() {
-  return kFailureHistory;
+  return failure_history;
 }
 
 }  // namespace quorate::node

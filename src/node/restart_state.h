@@ -1,6 +1,8 @@
 // Passes state to the next run of this process, in the environment that execv inherits.
 #pragma once
 
+#include <filesystem>
+
 #include "consensus/options.h"
 #include "node/status/failure_history.h"
 
@@ -12,7 +14,12 @@ std::optional<consensus::RestartState> take_restart_state();
 
 // All later runs get `history`.
 void export_failure_history(const FailureHistory& history);
-// As it was when this run started.
+// A process that is killed passes nothing on, so a file in `data_directory` holds the history while it runs.
+// If a new process finds that file, it counts a failure. Call begin_run once it has locked the directory, and
+// end_run at a clean stop. The history only serves monitoring, so both ignore I/O errors.
+void begin_run(const std::filesystem::path& data_directory);
+void end_run(const std::filesystem::path& data_directory);
+// As of begin_run.
 const FailureHistory& get_failure_history();
 
 }  // namespace quorate::node

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import time
 
 from support.cluster import Cluster
 from support.disk_faults import DiskFaults
@@ -91,6 +92,22 @@ def test_status_does_not_count_a_voter_that_keeps_restarting(deploy, tmp_path):
                                         expected_exit_code=failure_count - 1)
     assert "c1 keeps restarting" in report and "can lose any one site: no" in report
     assert node.get_metric("quorate_failure_restarts") == 2
+
+
+def test_status_does_not_count_a_voter_that_is_killed_again_and_again(deploy):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    node = deployment.nodes[2]
+    for _ in range(3):
+        deployment.kill_node(node)
+        deployment.start_node(node)
+        wait_until(lambda: node.is_healthy() and node.get_status()["can_vote"], "c1 votes")
+    for _ in range(10):
+        assert "can lose any one site: yes" not in deployment.run_command("status")
+        time.sleep(0.2)
+    deployment.stop_node(node)
+    deployment.start_node(node)
+    assert "can lose any one site: yes" in deployment.run_command("status", "--wait-seconds", 30)
 
 
 def test_health_check_fails_while_the_network_thread_is_stopped(deploy):

@@ -1,7 +1,6 @@
 """The README's known issues of identity, recovery and trust. Each test states the ideal behavior."""
 
 import shutil
-import time
 
 import pytest
 
@@ -72,16 +71,3 @@ def test_restart_after_a_crash_needs_no_replay(deploy):
 def test_single_site_restarts_although_its_file_lists_a_node_of_another_site(deploy):
     followers = restart_followers_after_removal(deploy("a1", "a2", "a3", "b1"))
     wait_until(lambda: all(node.is_healthy() for node in followers), "the followers serve", OBSERVATION_S)
-
-
-def test_status_does_not_count_a_voter_that_is_killed_again_and_again(deploy):
-    deployment = deploy("a1", "b1", "c1")
-    deployment.start_nodes()
-    node = deployment.nodes[2]
-    for _ in range(3):
-        deployment.kill_node(node)
-        deployment.start_node(node)
-        wait_until(lambda: node.is_healthy() and node.get_status()["can_vote"], "c1 votes")
-    for _ in range(10):
-        assert "can lose any one site: yes" not in deployment.run_command("status")
-        time.sleep(0.2)

@@ -7,7 +7,7 @@
 
 namespace quorate::node {
 
-// The failures after which this process has restarted itself. Clock is the same in all of its runs.
+// The failures after which this node has restarted, since its last clean stop and the machine's start.
 struct FailureHistory {
   void record_failure(TimePoint now) {
     ++failure_count;

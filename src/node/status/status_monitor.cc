@@ -47,7 +47,8 @@ StatusMonitor::StatusMonitor(const NodeConfig& self, execution::Engine& engine)
       replica_(engine.get_replica()),
       sample_{.name = self.name, .site = self.site},
       status_(sample_) {
-  metrics::get_gauge("quorate_failure_restarts", "Failures after which this process has restarted itself")
+  metrics::get_gauge("quorate_failure_restarts",
+                     "Restarts after a failure or a kill, since the last clean stop")
       .Set(static_cast<double>(get_failure_history().failure_count));
   metrics::get_gauge("quorate_start_timestamp_seconds", "When the node last started or restarted")
       .SetToCurrentTime();
