@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/enums.h"
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/statement.h"
@@ -16,8 +17,11 @@ std::string format_record(std::span<Expression* const> fields, std::span<const s
   std::vector<std::string> arguments;
   for (size_t index = 0; index < fields.size(); ++index) {
     const Type type = prepare_typed_value(*fields[index], coercer);
-    arguments.push_back(fmt::format("{}, {}, {}", quote_literal(names[index]), static_cast<uint32_t>(type),
-                                    rewriter.render_range(fields[index]->range)));
+    std::string value = rewriter.render_range(fields[index]->range);
+    if (is_enum_type(type))
+      value = fmt::format("{}({}, '{}')", kOrderedLabelFunction, value, format_enum_name(type));
+    arguments.push_back(
+        fmt::format("{}, {}, {}", quote_literal(names[index]), static_cast<uint32_t>(type), value));
   }
   return fmt::format("quorate_record({})", fmt::join(arguments, ", "));
 }
@@ -74,10 +78,10 @@ void Resolver::resolve_row_fields(std::span<Expression> fields, const Scope& sco
             ? scope.find_source(get_qualifier(field))
             : nullptr;
     if (source != nullptr) {
+      const std::string_view qualifier = cursor_.get_text({field.range.begin, field.token_index});
       std::vector<std::string> references;
       for (const ResolvedColumn& column : source->columns) {
-        if (!column.is_hidden)
-          references.push_back(quote_identifier(source->name) + "." + quote_identifier(column.name));
+        if (!column.is_hidden) references.push_back(std::string(qualifier) + quote_identifier(column.name));
       }
       restart_translation(cursor_, {{field.range, fmt::to_string(fmt::join(references, ", "))}});
     }
