@@ -82,3 +82,20 @@ The target of 15 ms is missed, and so is the peak. At 80,000 a second the master
 
 On another host, runs of 8 s had a p99 of 17.8 and 17.4 ms. Without the workers' spin it was 17.4 and 17.6, the master took 65 to 67 µs instead of 68 to 70, and the peak was the same; the spin stays until that is repeated. A second worker at 200 µs gave 17.9.
 `connections --seconds 4` had a p99 of 27.6 ms. While all reconnected it was 980 ms, with the wait for a connection.
+
+## Where a command's execution goes
+
+One profile of the master's workers, two nodes at 25,000 a second on a busy machine. Shares are of the workers' time, and the rows overlap little.
+
+| part | share |
+| --- | --- |
+| b-tree searches and writes, and the interpreter | about 29%; `memmove`, mostly page copies, has 8% of the workers' time |
+| `enqueue_unique` | 7%, much of it the record lookup; RocksDB's `Get` has 3% |
+| validation, installation, scheduler | 10% |
+| the spin of an idle worker | 6% |
+| jobs | 4% |
+| decoding the command; converting its arguments; its fingerprint | 3%; 4%; 2% |
+| digest of the written pages | 3% |
+| waits for locks; sleeping and waking | 2%; 3% |
+
+About a quarter was not attributed. No part that was added since the prototype has more than 3%.
