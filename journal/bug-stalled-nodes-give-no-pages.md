@@ -2,7 +2,7 @@
 
 Open.
 
-- Found by: an independent tester of storage (a model), who damaged different pages of three nodes under a write load. It happened in 2 of 5 runs, and in none of 8 with e1da65a. That difference is not explained.
+- Found by: an independent tester of storage (a model), who damaged different pages of three nodes under a write load. It happened in 2 of 9 runs, and in 1 of 16 with e1da65a.
 - Symptom: The same pages end up damaged on all nodes, and their rows give XX001. The only intact copies are in the followers' `damaged/`.
 - Cause: Each follower met its own damage in a committed command, and stopped executing. `merge_snapshot` needs a donor at or above the source's commit index, so neither could be one, not even for itself.
   After 10 s a follower logged "all 1 reachable sources are damaged", and installed the master's state with its damage.

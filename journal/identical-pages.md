@@ -21,7 +21,16 @@ Digests do not compress, so the page hash is folded into the last four bytes of 
 
 ## Cost
 
-A profile of `bench burst` on three nodes, at 3,000 commands a second on a busy machine, had 41,100 samples in the nodes. At most 410 were in the page hash and the allocator: 1.0%,
+The target of at most 3% more CPU time is probably missed. 5eb2331a and c9215e87 ran `quorate bench burst --seconds 12 --seed 1` in turn, five times each, on an idle 32-core machine without link-time optimization.
+
+| | before | after |
+| --- | --- | --- |
+| CPU µs a command, summed over six nodes: median (range) | 279.3 (274.5 to 295.7) | 292.0 (287.0 to 298.8) |
+| bytes a command between sites | 751 | 753 |
+
+That is 4.5%, or 2.1 µs on each node. The ranges overlap only because of the first run. Hashing only the changed bytes of a page is the next thing to try.
+
+The share looked smaller at a low rate, where the network dominates. A profile of `bench burst` on three nodes, at 3,000 commands a second on a busy machine, had 41,100 samples in the nodes. At most 410 were in the page hash and the allocator: 1.0%,
 or 1.7 µs a command on each node. That includes the other uses of xxHash in the executing threads.
 
 ## Holds
