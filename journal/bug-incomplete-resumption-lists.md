@@ -59,6 +59,7 @@ Three more had the alarm on the other side because a node had chosen a history, 
 An independent review (by a model) found that exemption too broad: it also disabled the progress check in runs without a fork. It now needs a fork.
 The review also found that 26% of forked runs are exempt from the progress check, and that 51 of about 10,000 runs, such as seed 700410, end with no writes
 and an alarm on the latest history. The cause is not isolated.
+A later run from seed 1,000,000, which a timeout ended before its 40,000 seeds, had one failure: `simulate --forks --seed 1020474` returns to an abandoned history. It is not diagnosed.
 
 ## Rejected
 
