@@ -43,6 +43,22 @@ size_t count_trusted_recoveries(const Cluster& cluster) {
   });
 }
 
+// Does what docs/operations.md prescribes for a cluster without a quorum, mildest step first. Returns whether
+// the cluster then commits.
+bool resume_as_operator(Cluster& cluster) {
+  for (Node* node : cluster.get_all_nodes())
+    node->run_input([](consensus::Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
+  if (cluster.commit_write(kResumeTimeout)) return true;
+  const bool is_forced = std::ranges::any_of(cluster.get_all_nodes(), [](Node* node) {
+    bool is_accepted = false;
+    node->run_input([&](consensus::Core& core) {
+      is_accepted = !core.run_operator_action(consensus::ForceQuorum{{node->get_name()}}).refusal;
+    });
+    return is_accepted;
+  });
+  return is_forced && cluster.commit_write(kResumeTimeout);
+}
+
 // Starts all nodes, and checks which of them serve and which have an alarm.
 void check_outcome(Cluster& cluster, FaultInjector& injector, RunResult& result) {
   const HistoryChecker& checker = cluster.environment.history_checker;
@@ -83,6 +99,8 @@ void check_outcome(Cluster& cluster, FaultInjector& injector, RunResult& result)
       throw PromiseViolation(node->get_name() + ": has an alarm, although it has the cluster's history");
   }
   if (must_prevail && !has_committed) throw PromiseViolation("no progress after the faults ended");
+  if (!has_committed && !resume_as_operator(cluster))
+    throw PromiseViolation("no progress after trust-disk and force-quorum");
 }
 
 // Cuts one site off, and forces a quorum on one of its nodes, whatever its log. The others may go on

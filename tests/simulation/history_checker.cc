@@ -10,7 +10,9 @@ void HistoryChecker::on_commit(const std::string& node_name, LogPosition previou
   const auto [entry, is_new] =
       commits_.try_emplace({batch.last_index, batch.term}, Commit{previous, batch.payload, node_term});
   if (is_new) {
-    latest_commit_ = consensus::get_end(batch);
+    // Delayed votes can complete a commit of an abandoned term after a resumption.
+    if (batch.term != previous.term || !have_diverged(latest_commit_, previous))
+      latest_commit_ = consensus::get_end(batch);
     if (std::exchange(commits_[{previous.index, previous.term}].has_successor, true)) ++fork_count_;
   } else if (entry->second.previous != previous || *entry->second.payload != *batch.payload) {
     throw PromiseViolation(fmt::format("{}: committed a second batch at index {} of term {}", node_name,

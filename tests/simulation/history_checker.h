@@ -22,7 +22,7 @@ class HistoryChecker {
 
   // Whether neither committed position is a prefix of the other.
   bool have_diverged(LogPosition left, LogPosition right) const;
-  // The commit that was made last, in simulated time.
+  // The last commit of the history in which a term began to commit last, in simulated time.
   LogPosition get_latest_commit() const { return latest_commit_; }
   size_t get_fork_count() const { return fork_count_; }
 
