@@ -40,6 +40,14 @@ def test_every_answer_is_right_after_faults(scenario: str, tmp_path: Path) -> No
     assert [phase for phase in report["phases"] if phase["is_measured"]][-1]["acknowledged_count"] > 0
 
 
+def test_every_answer_is_right_under_a_cpu_limit(tmp_path: Path) -> None:
+    report_file = tmp_path / "report.json"
+    process = start_bench(report_file, "half-cpu", "--no-emulation", "--layout", "1,1,1",
+                          "--memory-limit", "512MiB")
+    answers = read_report(process, report_file)["answers"]
+    assert answers["violations"] == [] and answers["committed_count"] > 0
+
+
 def test_blocks_commit_each_receipt_once(tmp_path: Path) -> None:
     report_file = tmp_path / "report.json"
     process = start_bench(report_file, "blocks", "--no-emulation", "--memory-limit", "512MiB")
@@ -91,7 +99,7 @@ def test_large_checks_the_preloaded_receipts(tmp_path: Path) -> None:
     assert answers["violations"] == [] and answers["committed_count"] > 50_000
 
 
-@pytest.mark.parametrize("scenario", ["demo", "outage"])
+@pytest.mark.parametrize("scenario", ["demo", "outage", "slow-disks"])
 def test_computed_preload_survives_a_failover_and_a_restart(scenario: str, tmp_path: Path) -> None:
     report_file = tmp_path / "report.json"
     process = start_bench(report_file, scenario, "--no-emulation", "--layout", "1,1,1",
@@ -101,7 +109,9 @@ def test_computed_preload_survives_a_failover_and_a_restart(scenario: str, tmp_p
     assert answers["violations"] == [] and answers["committed_count"] > 0
 
 
-def test_existing_cluster_takes_a_computed_preload(deploy: Callable[..., Deployment], tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_overflow_file", [False, True])
+def test_existing_cluster_takes_a_computed_preload(deploy: Callable[..., Deployment], tmp_path: Path,
+                                                   has_overflow_file: bool) -> None:
     deployment = deploy("a1", "b1", "c1")
     deployment.start_nodes()
     report_file = tmp_path / "report.json"
@@ -113,11 +123,22 @@ def test_existing_cluster_takes_a_computed_preload(deploy: Callable[..., Deploym
     for node in deployment.nodes:
         deployment.stop_node(node)
     for node in deployment.nodes:
-        deployment.run_command("bench-preload", "--node", node.name, "--data-dir", node.data_directory,
-                               *instruction.split("DIRECTORY")[1].split())
+        flags = instruction.split("DIRECTORY")[1].split()
+        if has_overflow_file:
+            flags[-1:] = ["1MiB", "--slot-overflow-file", tmp_path / f"{node.name}.slots"]
+        deployment.run_command("bench-preload", "--node", node.name, "--data-dir", node.data_directory, *flags)
         deployment.start_node(node, flags=["--computed-files"])
     answers = read_report(process, report_file)["answers"]
     assert answers["violations"] == [] and answers["committed_count"] > 0
+    if has_overflow_file:
+        node = deployment.nodes[0]
+        query = "SELECT sum(receipt_count) FROM accounts WHERE user_id <= 100000"
+        expected_rows = node.query(query)
+        deployment.stop_node(node)
+        assert (tmp_path / f"{node.name}.slots").stat().st_size > 0
+        deployment.start_node(node, flags=["--computed-files"])
+        deployment.run_command("status", "--wait-seconds", 60)
+        assert node.query(query) == expected_rows and "checksum" not in node.read_log()
 
 
 def test_stored_preload_is_an_intact_database(tmp_path: Path) -> None:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tools/bench/computed/throttled_file.h"
+#include "tools/bench/cpu_limit.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/slow_disk.h"
 
@@ -12,6 +14,9 @@ using enum Scenario::Requirement;
 
 constexpr double kSteadySeconds = 5;
 constexpr double kOutageSeconds = 20;
+constexpr double kSlowDisksSeconds = 20;
+constexpr double kSlowDisksBacklogSeconds = 3;
+constexpr double kQuietRate = 2000;
 constexpr auto kSlowFlushDelay = std::chrono::milliseconds(250);
 constexpr auto kCatchUpTimeout = std::chrono::minutes(10);
 
@@ -207,7 +212,7 @@ void play_outage(Run& run) {
   wait_for_replies(run, 0.5,
                    [](const Counters& growth) { return 2 * growth.late_count < growth.acknowledged_count; });
   run.hold_phase("after", run.get_rate(), seconds / 4);
-  run.hold_transition("site returns", std::min(run.get_rate(), 2000.0), 0);
+  run.hold_transition("site returns", std::min(run.get_rate(), kQuietRate), 0);
   if (loses_site) run.get_cluster().start_nodes(master_site);
   wait_for_catch_up(run, "all");
   run.finish();
@@ -220,6 +225,109 @@ void play_outage(Run& run) {
                       backlog.to_rate(static_cast<double>(backlog.counters.acknowledged_count)),
                       1.8 * run.get_rate(), "/s");
   run.expect_at_most("outage: abandoned commands", static_cast<double>(abandoned_count), 0, "");
+}
+
+void configure_slow_disks(RunOptions& options) {
+  options.seconds = options.seconds.value_or(kSlowDisksSeconds);
+  options.further_seconds = *options.seconds + 20;
+  options.preload_method = options.preload_method.value_or(PreloadMethod::kComputed);
+  if (options.preload_method != PreloadMethod::kComputed)
+    options.deployment.local.serve_arguments.emplace_back("--computed-files");  // For send_disk_limit.
+}
+
+void play_slow_disks(Run& run) {
+  constexpr int kOperationsPerSecond = 100;
+  constexpr auto kMoveTimeout = std::chrono::seconds(20);
+  if (run.get_options().deployment.local.sites.size() < 3)
+    throw std::runtime_error("scenario slow-disks needs a --layout with three sites or more");
+  const double seconds = run.get_seconds(kSlowDisksSeconds);
+  run.hold_phase("before", run.get_rate(), seconds / 2);
+  const std::string site = run.wait_for_master().site;
+  const auto limit_disks = [&](int operations_per_second) {
+    for (const std::string& node : run.get_cluster().get_node_names(site))
+      send_disk_limit(run.get_cluster().get_process_id(node).value(), operations_per_second);
+  };
+  const Phase& move = run.begin_phase("slow disks in " + site, run.get_rate());
+  limit_disks(kOperationsPerSecond);
+  for (const TimePoint deadline = Clock::now() + kMoveTimeout;
+       run.wait_for_master().site == site && Clock::now() < deadline;)
+    sleep_for_seconds(0.02);
+  run.begin_phase("backlog", run.get_rate());
+  sleep_for_seconds(kSlowDisksBacklogSeconds);
+  const Phase& moved = run.hold_phase("master moved", run.get_rate(), seconds);
+  run.hold_transition("restore disks", std::min(run.get_rate(), kQuietRate), 0);
+  limit_disks(0);
+  wait_for_catch_up(run, "all");
+  run.finish();
+  run.expect_at_most("slow disks: until the master has left their site", move.get_window().get_seconds(), 3,
+                     "s");
+  expect_headline_p99(run, moved, 60);
+}
+
+// Holds a rate that the nodes sustain, until they no longer answer late.
+Phase& drain_backlog(Run& run) {
+  Phase& phase = run.begin_phase("backlog", std::min(run.get_rate() / 10, kQuietRate));
+  const TimePoint deadline = Clock::now() + std::chrono::microseconds(run.get_options().load.deadline);
+  while (static_cast<double>(run.get_load().get_progress().unfinished_count) > phase.rate / 2 &&
+         Clock::now() < deadline)
+    sleep_for_seconds(0.05);
+  return phase;
+}
+
+double count_acknowledgements(Run& run) {
+  return static_cast<double>(run.get_load().get_progress().counters.acknowledged_count);
+}
+
+// Adjusts `limit` until the nodes commit about `expected_rate` under a slight overload. Returns that rate.
+double calibrate_cpu_limit(Run& run, CpuLimit& limit, double expected_rate, double step_seconds) {
+  constexpr int kMaxStepCount = 5;
+  constexpr double kOverloadFactor = 1.2;
+  constexpr double kTolerance = 0.08;
+  for (int step_count = 1;; ++step_count) {
+    run.hold_transition(fmt::format("calibrate {:.2f}", limit.get_cores()), kOverloadFactor * expected_rate,
+                        step_seconds / 3);
+    const double initial_count = count_acknowledgements(run);
+    sleep_for_seconds(step_seconds);
+    const double rate = (count_acknowledgements(run) - initial_count) / step_seconds;
+    drain_backlog(run).is_printed = false;
+    if (std::abs(rate / expected_rate - 1) < kTolerance || step_count == kMaxStepCount) return rate;
+    limit.set_cores(limit.get_cores() * std::clamp(expected_rate / rate, 0.7, 1.4));
+  }
+}
+
+void play_half_cpu(Run& run) {
+  const double expected_peak = run.get_rate() * 25 / 40;
+  const double seconds = run.get_seconds(20);
+  const Phase& unlimited = run.begin_phase("no limit", expected_peak);
+  sleep_for_seconds(seconds / 8);
+  const double quiet_rate = drain_backlog(run).rate;
+  double cores = 0;
+  std::vector<pid_t> process_ids;
+  for (const auto& [node, usage] : unlimited.end.nodes) {
+    cores = std::max(cores, unlimited.to_rate(usage.cpu_seconds - unlimited.begin.nodes.at(node).cpu_seconds));
+    process_ids.push_back(run.get_cluster().get_process_id(node).value());
+  }
+  std::optional<CpuLimit> limit(std::in_place, process_ids, cores);
+  const double peak = calibrate_cpu_limit(run, *limit, expected_peak, seconds / 8);
+
+  run.hold_transition("settle", quiet_rate, seconds / 10);
+  const Phase& before = run.hold_phase("before", quiet_rate, seconds / 10);
+  const Phase& overload = run.hold_phase(fmt::format("{:.2f} cores", limit->get_cores()), run.get_rate(), seconds);
+  const Phase& backlog = drain_backlog(run);
+  run.hold_transition("recovery", quiet_rate, 2);
+  const Phase& after = run.hold_phase("after", quiet_rate, seconds / 10);
+  limit.reset();
+  run.finish();
+
+  double lowest_rate = overload.to_rate(static_cast<double>(overload.counters.acknowledged_count));
+  for (const Phase& second : run.get_report().timeline) {
+    if (second.begin.time >= overload.begin.time && second.end.time <= backlog.end.time)
+      lowest_rate = std::min(lowest_rate, second.to_rate(static_cast<double>(second.counters.acknowledged_count)));
+  }
+  run.expect_at_least(fmt::format("half CPU: commits in the worst second (peak {:.0f}/s)", peak), lowest_rate,
+                      0.9 * peak, "/s");
+  expect_no_election(run, overload);
+  expect_headline_p99(run, after, before.get_headline_latency().p99_ms + 5);
 }
 
 void play_catch_up(Run& run) {
@@ -264,6 +372,9 @@ std::vector<Scenario> get_fault_scenarios() {
       {"crash-all", "SIGKILL and restart of all nodes", kLocalQuorate, play_crash_all},
       {"outage", "On 2 TB, all nodes are down for 10 s, and the master's site stays down", kLocalQuorate,
        play_outage, configure_outage},
+      {"slow-disks", "On 2 TB, the disks of the master's site do 100 operations a second", kLocalQuorate,
+       play_slow_disks, configure_slow_disks},
+      {"half-cpu", "Each node gets the CPU time for a peak of 5/8 of --rate", kLocalQuorate, play_half_cpu},
       {"catch-up", "A site returns after 2 minutes, then a wiped node", kLocalQuorate, play_catch_up},
   };
 }

@@ -92,6 +92,8 @@ void add_preload_command(CLI::App& app) {
       .add_option("--slot-space", arguments->preload.slot_bytes,
                   "Disk space for computed pages; 0 stores all")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  command.add_option("--slot-overflow-file", arguments->preload.overflow_path,
+                     "A new file on another file system, such as /dev/shm, for pages beyond --slot-space");
   command.footer(
       "Example:\n  quorate bench-preload --config cluster.toml --node a1 --data-dir a1 --users 12000000 "
       "--slot-space 24GiB");

@@ -16,6 +16,8 @@ namespace {
 using storage::kPageBytes;
 using storage::PageNumber;
 
+constexpr uint64_t kSlotsPerScratchSlot = 4;
+
 uint64_t get_map_offset(const ComputedDatabase& database) {
   return uint64_t{database.first_page} * kPageBytes;
 }
@@ -92,8 +94,12 @@ class ComputedDatabaseFile final : public File {
         pages_(database.user_count, database.first_page),
         slot_count_(slot_count),
         slot_stride_(find_scattering_stride(slot_count)),
-        slot_offset_(get_map_offset(database) + get_map_bytes(slot_count)),
-        slots_(*real_file_, get_map_offset(database), slot_count) {}
+        slot_offset_(get_map_offset(database) + get_map_bytes(slot_count + database.overflow_slot_count)),
+        overflow_file_(database.overflow_slot_count == 0
+                           ? nullptr
+                           : get_posix_file_system().open_file(database.overflow_path, Caching::kBuffered)),
+        stored_slot_count_(slot_count - (overflow_file_ ? slot_count / kSlotsPerScratchSlot : 0)),
+        slots_(*real_file_, get_map_offset(database), stored_slot_count_ + database.overflow_slot_count) {}
 
   // Consecutive computed pages take one read, as they would in a stored file.
   size_t read_at(uint64_t offset, std::span<char> buffer) override {
@@ -101,12 +107,12 @@ class ComputedDatabaseFile final : public File {
     size_t computed_bytes = 0;
     for (size_t done = 0; done < buffer.size(); done += kPageBytes)
       computed_bytes +=
-          locations.emplace_back(locate_page(get_number(offset + done))).is_computed ? kPageBytes : 0;
+          locations.emplace_back(locate_page(get_number(offset + done))).is_stored() ? 0 : kPageBytes;
     if (computed_bytes != 0) real_file_->read_at(locations.front().offset, buffer.first(computed_bytes));
     for (size_t done = 0; const Location& location : locations) {
       const storage::PageSpan page = buffer.subspan(done).first<kPageBytes>();
-      if (location.is_computed) {
-        pages_.generate_page(get_number(offset + done), page);
+      if (!location.is_stored()) {
+        fill_page(get_number(offset + done), location, page);
       } else if (real_file_->read_at(location.offset, page) != kPageBytes) {
         return done;
       }
@@ -130,8 +136,9 @@ class ComputedDatabaseFile final : public File {
         const PageNumber number = get_number(offset + done);
         Location location = locate_page(number);
         if (location.is_computed)
-          location.offset =
-              get_slot_offset(new_slots.emplace_back(number, slots_.allocate_slot(number)).second);
+          location = locate_slot(new_slots.emplace_back(number, slots_.allocate_slot(number)).second);
+        if (location.overflow_offset)
+          overflow_file_->write_at(*location.overflow_offset, data.subspan(done, kPageBytes));
         const size_t byte_count = number >= pages_.get_end_page() ? data.size() - done : kPageBytes;
         real_writes.push_back({location.offset, data.subspan(done, byte_count)});
         done += byte_count;
@@ -147,6 +154,7 @@ class ComputedDatabaseFile final : public File {
 
   void flush() override {
     const std::lock_guard lock(write_mutex_);
+    if (overflow_file_) overflow_file_->flush();
     slots_.write_new_entries();
     real_file_->flush();
   }
@@ -160,8 +168,12 @@ class ComputedDatabaseFile final : public File {
 
  private:
   struct Location {
-    uint64_t offset = 0;       // In the real file.
-    bool is_computed = false;  // The bytes there are not the page's.
+    // Whether the bytes at `offset` are the page's.
+    bool is_stored() const { return !is_computed && !overflow_offset; }
+
+    uint64_t offset = 0;  // In the real file.
+    bool is_computed = false;
+    std::optional<uint64_t> overflow_offset;
   };
 
   // Takes reads of single pages.
@@ -173,15 +185,16 @@ class ComputedDatabaseFile final : public File {
     void add_read(uint64_t offset, std::span<char> buffer, uint64_t tag) override {
       QUORATE_CHECK(buffer.size() == kPageBytes);
       const Location location = file_.locate_page(get_number(offset));
-      if (location.is_computed) computed_reads_[tag] = {get_number(offset), buffer.data()};
+      if (!location.is_stored()) unstored_reads_[tag] = {get_number(offset), location, buffer.data()};
       queue_->add_read(location.offset, buffer, tag);
     }
 
     void finish_reads(size_t min_count, Duration timeout, OnFinished on_finished) override {
       queue_->finish_reads(min_count, timeout, [&](uint64_t tag, bool has_succeeded) {
-        if (const auto read = computed_reads_.extract(tag))
-          file_.pages_.generate_page(read.mapped().first,
-                                     storage::PageSpan(read.mapped().second, kPageBytes));
+        if (const auto read = unstored_reads_.extract(tag)) {
+          const auto& [number, location, buffer] = read.mapped();
+          file_.fill_page(number, location, storage::PageSpan(buffer, kPageBytes));
+        }
         on_finished(tag, has_succeeded);
       });
     }
@@ -189,7 +202,7 @@ class ComputedDatabaseFile final : public File {
    private:
     ComputedDatabaseFile& file_;
     const std::unique_ptr<ReadQueue> queue_;
-    absl::flat_hash_map<uint64_t, std::pair<PageNumber, char*>> computed_reads_;  // By tag.
+    absl::flat_hash_map<uint64_t, std::tuple<PageNumber, Location, char*>> unstored_reads_;  // By tag.
   };
 
   static PageNumber get_number(uint64_t offset) { return offset / kPageBytes + 1; }
@@ -204,7 +217,19 @@ class ComputedDatabaseFile final : public File {
     if (number >= pages_.get_end_page())
       return {storage::get_page_offset(number) - get_end_offset() + get_tail_offset()};
     const std::optional<uint32_t> slot = slots_.find_slot(number);
-    return {get_slot_offset(slot.value_or(number)), !slot};
+    return slot ? locate_slot(*slot) : Location{get_slot_offset(number), /*is_computed=*/true};
+  }
+
+  Location locate_slot(uint64_t slot) const {
+    if (slot < stored_slot_count_) return {get_slot_offset(slot)};
+    const uint64_t overflow_slot = slot - stored_slot_count_;
+    return {.offset = get_slot_offset(stored_slot_count_ + overflow_slot % (slot_count_ - stored_slot_count_)),
+            .overflow_offset = overflow_slot * kPageBytes};
+  }
+
+  void fill_page(PageNumber number, const Location& location, storage::PageSpan page) {
+    if (location.is_computed) return pages_.generate_page(number, page);
+    overflow_file_->read_at(*location.overflow_offset, page);
   }
 
   const std::unique_ptr<File> real_file_;
@@ -212,6 +237,8 @@ class ComputedDatabaseFile final : public File {
   const uint64_t slot_count_;
   const uint64_t slot_stride_;
   const uint64_t slot_offset_;
+  const std::unique_ptr<File> overflow_file_;  // Or null.
+  const uint64_t stored_slot_count_;           // The real file's other slots are scratch slots.
   std::mutex write_mutex_;
   SlotMap slots_;
 };
@@ -219,7 +246,7 @@ class ComputedDatabaseFile final : public File {
 }  // namespace
 
 uint64_t format_computed_database(File& file, const ComputedDatabase& database, uint64_t slot_count) {
-  const AlignedBuffer bytes(get_map_offset(database) + get_map_bytes(slot_count));
+  const AlignedBuffer bytes(get_map_offset(database) + get_map_bytes(slot_count + database.overflow_slot_count));
   file.read_at(0, bytes.get_span(kPageBytes, storage::get_page_offset(database.first_page)));
   file.resize(0);
   file.write_at(0, bytes);

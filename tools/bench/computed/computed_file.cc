@@ -8,6 +8,7 @@
 #include "storage/checkpoint/checkpoint_manifest.h"
 #include "tools/bench/computed/computed_database.h"
 #include "tools/bench/computed/computed_requests.h"
+#include "tools/bench/computed/throttled_file.h"
 #include "tools/bench/random.h"
 
 namespace quorate::bench {
@@ -35,8 +36,10 @@ void fill_slots(File& file, uint64_t offset, uint64_t byte_count) {
 
 class ComputedFileSystem final : public FileSystem {
  public:
+  ComputedFileSystem() { install_disk_limit_handler(); }
+
   std::unique_ptr<File> open_file(const fs::path& path, Caching caching) override {
-    std::unique_ptr<File> file = posix_.open_file(path, caching);
+    std::unique_ptr<File> file = make_throttled_file(posix_.open_file(path, caching));
     const std::optional<FileDescription> description = find_description(path, *file);
     if (!description) return file;
     if (const auto* database = std::get_if<ComputedDatabase>(&description->contents))

@@ -14,6 +14,9 @@ namespace quorate::bench {
 struct ComputedDatabase {
   uint32_t user_count = 0;
   uint32_t first_page = 0;
+  // The file that holds further slots, once those of the real file are in use.
+  std::string overflow_path;
+  uint64_t overflow_slot_count = 0;
 };
 
 // An index or a record file of request IDs that nobody will send again.
@@ -31,7 +34,8 @@ struct FileDescription {
 // Creates the real file. A database file must exist, and keeps its pages before `first_page`.
 void create_computed_file(const std::filesystem::path& path, const FileDescription& description);
 
-// The POSIX file system, except that it opens a computed file as the file that it stands for.
+// The POSIX file system, except that it opens a computed file as the file that it stands for, and that
+// send_disk_limit can throttle it.
 FileSystem& get_computed_file_system();
 
 }  // namespace quorate::bench

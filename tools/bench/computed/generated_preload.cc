@@ -17,6 +17,9 @@ namespace fs = std::filesystem;
 using storage::AlignedPage;
 using storage::PageNumber;
 
+// An hour of the burst needs less. Each slot takes 4 bytes of the node's memory.
+constexpr uint64_t kMaxOverflowBytes = 64 * kGiB;
+
 // Reads the root from sqlite_schema.
 PageNumber find_root_page(const fs::path& database_path, const std::string& name) {
   sqlite3* opened = nullptr;
@@ -102,6 +105,16 @@ void generate_preload(const fs::path& state_directory, const GeneratedPreload& p
                                          needed_bytes / kMiB, pages_directory.string(), free_bytes / kMiB));
   }
 
+  ComputedDatabase database{preload.user_count, pages.get_first_page()};
+  if (!preload.overflow_path.empty()) {
+    database.overflow_path = fs::absolute(preload.overflow_path);
+    if (fs::exists(database.overflow_path))
+      throw std::runtime_error(fmt::format("--slot-overflow-file {} exists", database.overflow_path));
+    file_system.open_file(database.overflow_path, Caching::kBuffered);
+    database.overflow_slot_count =
+        std::min<uint64_t>(fs::space(database.overflow_path).available, kMaxOverflowBytes) / storage::kPageBytes;
+  }
+
   std::array<PageNumber, kLedgerTreeNames.size()> roots{};
   for (size_t tree = 0; tree < roots.size(); ++tree)
     roots[tree] = find_root_page(database_path, kLedgerTreeNames[tree]);
@@ -116,8 +129,7 @@ void generate_preload(const fs::path& state_directory, const GeneratedPreload& p
     store_all_pages(*file, pages);
     store_request_ids(records_directory, preload.request_id_count);
   } else {
-    create_computed_file(database_path, {ComputedDatabase{preload.user_count, pages.get_first_page()},
-                                         std::max<uint64_t>(preload.slot_bytes, kMiB) / storage::kPageBytes});
+    create_computed_file(database_path, {database, std::max<uint64_t>(preload.slot_bytes, kMiB) / storage::kPageBytes});
     add_computed_requests(records_directory, preload.request_id_count);
   }
   storage::write_manifest(file_system, pages_directory, *manifest);

@@ -14,6 +14,8 @@ struct GeneratedPreload {
   // The disk space for the computed pages that the run will change. With 0, all pages and request IDs are
   // stored, and the result is an ordinary database.
   uint64_t slot_bytes = 0;
+  // If not empty, a new file on another file system, whose free space takes the pages beyond `slot_bytes`.
+  std::filesystem::path overflow_path;
 };
 
 // Fills the ledger's empty tables with LedgerRows, in the `state_directory` of a node that has stopped
