@@ -384,6 +384,7 @@ void Core::step(NodeId from, Message message) {
 }
 
 void Core::on_peer_connected(NodeId peer) {
+  components_->recovery.on_connected(peer);
   if (components_->master) components_->master->get_replicator().on_peer_connected(peer);
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -83,6 +84,8 @@ struct InitialState {
   // Known to be committed: the greater of the checkpoint's index and the last batch's commit_index.
   // It is the end of a batch, from log.start to log.end.
   Index commit_index;
+  // For each peer whose link came up while the log was executed, how long ago that last happened.
+  std::map<NodeId, Duration> connection_ages;
 };
 
 }  // namespace quorate::consensus

@@ -1,18 +1,22 @@
 #include "consensus/recovery.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace quorate::consensus {
 namespace {
 
 // A peer that stops replying cannot supply its log, so its reply expires.
 constexpr Duration kReplyLifetime = 1s;
+// Lets the pings of all connected peers arrive.
+constexpr Duration kMinDiskTrustDelay = 2 * kPingInterval;
 constexpr Duration kWaitReportInterval = 60s;
 
 }  // namespace
 
 Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialState& state)
     : context_(context), peers_(peers) {
+  for (const auto& [peer, age] : state.connection_ages) connection_times_[peer] = context.now - age;
   const std::optional<RestartState>& previous = state.restart_state;
   if (!previous || state.has_lost_data || previous->incarnation != context.get_incarnation(context.self)) {
     restart();
@@ -233,7 +237,7 @@ void Recovery::apply_decision(RecoveryDecision decision) {
             if (!trust_start_time_) trust_start_time_ = context_.now;
             if (context_.is_trusted_by_operator()) {
               trust_disk();  // The catch-up may outlast the permit.
-            } else if (context_.now - *trust_start_time_ < kDiskTrustDelay) {
+            } else if (!has_waited_for_missing_voters()) {
               return;
             }
             is_target_trusted_ = true;
@@ -243,6 +247,16 @@ void Recovery::apply_decision(RecoveryDecision decision) {
           },
       },
       decision);
+}
+
+// The replay of a log counts toward kDiskTrustDelay if the same peers were connected throughout, and all of
+// them have replied. A missing voter has then had as long to connect as it would have after the replay.
+bool Recovery::has_waited_for_missing_voters() const {
+  const Duration decision_age = context_.now - *trust_start_time_;
+  if (decision_age >= kDiskTrustDelay) return true;
+  return decision_age >= kMinDiskTrustDelay && !replies_.empty() &&
+         std::ranges::equal(std::views::keys(connection_times_), std::views::keys(replies_)) &&
+         context_.now - std::ranges::max(std::views::values(connection_times_)) >= kDiskTrustDelay;
 }
 
 std::optional<std::string> Recovery::get_wait_reason() const {

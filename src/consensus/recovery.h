@@ -20,6 +20,7 @@ class Recovery {
   // Sets the context's incarnation, and continues from `state.restart_state` if that is valid.
   Recovery(Context& context, const PeerMonitor& peers, const InitialState& state);
 
+  void on_connected(NodeId peer) { connection_times_[peer] = context_.now; }
   void on_ping(NodeId from, const PeerStatus& status);
   void on_request(NodeId from, Incarnation incarnation);
   void on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply);
@@ -57,6 +58,7 @@ class Recovery {
   bool is_usable(const RecoveryReply& reply) const;
   RecoveryEvidence collect_evidence() const;
   void apply_decision(RecoveryDecision decision);
+  bool has_waited_for_missing_voters() const;
   std::optional<NodeId> find_most_recent_peer() const;
   LogPosition get_most_recent_end() const;
   bool has_lost_voters() const;
@@ -72,6 +74,8 @@ class Recovery {
   std::map<NodeId, RecoveryReply> replies_;
   std::map<NodeId, Receipt> receipts_;      // Of `replies_`.
   std::optional<std::string> wait_reason_;  // Of the last decision.
+  // When each peer's link last came up, also before this core's start.
+  std::map<NodeId, TimePoint> connection_times_;
   TimePoint start_time_ = context_.now;
   TimePoint request_time_;
   TimePoint formation_permit_end_;

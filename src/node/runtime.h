@@ -95,6 +95,7 @@ class Runtime {
   // Consensus starts when the replay of the log has ended.
   LogReplay replay_;
   std::vector<execution::Engine::Event> replay_refusals_;
+  std::map<NodeId, TimePoint> replay_connection_times_;  // See InitialState::connection_ages.
   std::optional<ConsensusDriver> consensus_;
   std::optional<SnapshotFetcher> snapshot_fetcher_;
   bool can_serve_reads_ = false;

@@ -88,6 +88,7 @@ void Node::start_process() {
   state.has_lost_data |= std::exchange(is_copy_detected_, false);
   state.has_installed_snapshot = restart_state_.has_value();
   state.restart_state = std::exchange(restart_state_, std::nullopt);
+  state.connection_ages = std::exchange(conditions.connection_ages, {});
   consensus::Options options = environment_.options;
   options.nodes = make_cluster_file();
   options.node_name = config_.name;
@@ -110,7 +111,8 @@ void Node::start_process() {
   environment_.checker.on_started(*this);
   process_output();
   for (const auto& [id, peer] : environment_.nodes) {
-    if (peer != this) peer->schedule_input(1ms, [this](Core& core) { core.on_peer_connected(id_); });
+    if (peer == this || state.connection_ages.contains(id)) continue;
+    peer->schedule_input(1ms, [this](Core& core) { core.on_peer_connected(id_); });
   }
 }
 

@@ -42,6 +42,7 @@ struct NodeConditions {
   bool is_executor_stopped = false;
   bool is_healthy = true;
   Duration clock_offset{};
+  std::map<NodeId, Duration> connection_ages;  // For the next start. See consensus::InitialState.
 };
 
 // A machine with a disk, and the process that drives the production core on it. The process follows the

@@ -42,6 +42,19 @@ class RecoveryTest : public ClusterTest {
     for (Node* node : cluster_->get_all_nodes()) node->write_checkpoint();
   }
 
+  // Restarts sites a and b, as after a replay during which `connected_names` were connected for `age`.
+  void restart_two_sites_after_replay(std::string_view connected_names, Duration age) {
+    form_cluster(kSixVoters);
+    ASSERT_TRUE(cluster_->commit_write(1s));
+    lose_all_power();
+    for (Node* node : cluster_->get_nodes("a1 a2 b1 b2")) {
+      for (const Node* peer : cluster_->get_nodes(connected_names)) {
+        if (peer != node) node->conditions.connection_ages[peer->get_id()] = age;
+      }
+    }
+    cluster_->start_processes("a1 a2 b1 b2");
+  }
+
   void copy_site_b() {
     for (Node* node : cluster_->get_nodes("b1 b2")) copies_.emplace_back(node, node->copy_disk());
   }
@@ -62,6 +75,25 @@ TEST_F(RecoveryTest, ClusterFormsOnlyWithAllListedNodes) {
   start_and_settle("cn1");
   EXPECT_NE(get_node("cn1").get_core().get_cluster_id(), consensus::ClusterId());
   EXPECT_EQ(get_node("cn1").get_core().get_cluster_id(), get_master().get_core().get_cluster_id());
+}
+
+TEST_F(RecoveryTest, ReplayCountsTowardTheWaitForAMissingSite) {
+  restart_two_sites_after_replay("a1 a2 b1 b2", consensus::kDiskTrustDelay);
+  EXPECT_TRUE(cluster_->commit_write(1500ms));
+}
+
+TEST_F(RecoveryTest, ShortReplayLeavesTheRestOfTheWaitForAMissingSite) {
+  restart_two_sites_after_replay("a1 a2 b1 b2", 1s);
+  EXPECT_FALSE(cluster_->run_until([&] { return get_node("a1").has_recovered(); },
+                                   consensus::kDiskTrustDelay - 1100ms));
+  EXPECT_TRUE(cluster_->commit_write(1500ms));
+}
+
+TEST_F(RecoveryTest, ReplayDoesNotShortenTheWaitForAConnectedVoter) {
+  restart_two_sites_after_replay("a1 a2 b1 b2 c1", 10s);
+  EXPECT_FALSE(cluster_->run_until([&] { return get_node("a1").has_recovered(); },
+                                   consensus::kDiskTrustDelay - 100ms));
+  EXPECT_TRUE(cluster_->commit_write(1500ms));
 }
 
 TEST_F(RecoveryTest, PowerLossAtAnyMomentOfFormationDoesNotBlockIt) {
