@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <future>
 
+#include "base/cpu/thread_metrics.h"
 #include "base/derived_keys.h"
 #include "base/metrics.h"
 #include "cli/cluster_report.h"
@@ -33,6 +34,7 @@ std::string serialize_metrics(const node::Status& status, const std::filesystem:
   }
   metrics::get_gauge("quorate_queued_log_lines", "Lines that wait to be written to the process's log")
       .Set(static_cast<double>(spdlog::thread_pool()->queue_size()));
+  update_thread_metrics();
   return metrics::serialize_all();
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/mailbox.h"
 #include "consensus/core.h"
+#include "node/batch_timer.h"
 #include "node/data_directory.h"
 #include "node/log_writer.h"
 #include "node/read/read_barrier.h"
@@ -105,6 +106,8 @@ class ConsensusDriver {
   consensus::Core core_;
   Mailbox<std::pair<consensus::LogEpoch, LogPosition>> flushes_;
   LogWriter log_writer_;
+  BatchTimer vote_timer_{"batch_to_vote"};
+  BatchTimer commit_timer_{"batch_to_commit"};
   bool has_input_ = false;
   bool is_voter_ = parts_.self.is_voter;
 

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "node/status/status.h"
+#include "tools/bench/breakdown.h"
 #include "tools/bench/deployment.h"
 #include "tools/bench/load.h"
 #include "tools/bench/periodic_task.h"
@@ -27,6 +28,7 @@ struct Sample {
   ClusterStatus status;
   MachineUsage machine;
   double generator_cpu_seconds = 0;
+  MetricsByNode metrics;  // Only between phases, with --breakdown.
   // The rest is known only for a local cluster.
   double emulator_cpu_seconds = 0;
   uint64_t link_bytes = 0;                    // Between all sites, in both directions.
