@@ -61,7 +61,8 @@ std::string format_phase(const Phase& phase) {
   text += fmt::format("  job age: p50 {:.0f} ms, p99 {:.0f} ms, max {:.0f} ms in {} samples\n",
                       phase.job_age.p50_ms, phase.job_age.p99_ms, phase.job_age.max_ms, phase.job_age.count);
   text += format_nodes(phase);
-  text += format_breakdown(phase.begin.metrics, phase.end.metrics, phase.get_window().get_seconds(), static_cast<double>(counters.acknowledged_count));
+  text += format_breakdown(phase.begin.metrics, phase.end.metrics, phase.get_window().get_seconds(),
+                           static_cast<double>(counters.acknowledged_count));
   text += fmt::format("  cores: {:.1f} busy, {:.1f} stolen, {:.1f} emulator, {:.1f} generator\n",
                       phase.get_busy_cores(), phase.get_stolen_cores(), phase.get_emulator_cores(),
                       phase.get_generator_cores());
