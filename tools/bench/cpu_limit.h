@@ -3,6 +3,8 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <optional>
+#include <vector>
 
 #include "tools/bench/periodic_task.h"
 
