@@ -126,7 +126,8 @@ def test_existing_cluster_takes_a_computed_preload(deploy: Callable[..., Deploym
         flags = instruction.split("DIRECTORY")[1].split()
         if has_overflow_file:
             flags[-1:] = ["1MiB", "--slot-overflow-file", tmp_path / f"{node.name}.slots"]
-        deployment.run_command("bench-preload", "--node", node.name, "--data-dir", node.data_directory, *flags)
+        deployment.run_command("bench-preload", "--node", node.name, "--data-dir", node.data_directory,
+                               *flags)
         deployment.start_node(node, flags=["--computed-files"])
     answers = read_report(process, report_file)["answers"]
     assert answers["violations"] == [] and answers["committed_count"] > 0

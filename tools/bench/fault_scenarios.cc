@@ -304,7 +304,8 @@ void play_half_cpu(Run& run) {
   double cores = 0;
   std::vector<pid_t> process_ids;
   for (const auto& [node, usage] : unlimited.end.nodes) {
-    cores = std::max(cores, unlimited.to_rate(usage.cpu_seconds - unlimited.begin.nodes.at(node).cpu_seconds));
+    cores =
+        std::max(cores, unlimited.to_rate(usage.cpu_seconds - unlimited.begin.nodes.at(node).cpu_seconds));
     process_ids.push_back(run.get_cluster().get_process_id(node).value());
   }
   std::optional<CpuLimit> limit(std::in_place, process_ids, cores);
@@ -312,7 +313,8 @@ void play_half_cpu(Run& run) {
 
   run.hold_transition("settle", quiet_rate, seconds / 10);
   const Phase& before = run.hold_phase("before", quiet_rate, seconds / 10);
-  const Phase& overload = run.hold_phase(fmt::format("{:.2f} cores", limit->get_cores()), run.get_rate(), seconds);
+  const Phase& overload =
+      run.hold_phase(fmt::format("{:.2f} cores", limit->get_cores()), run.get_rate(), seconds);
   const Phase& backlog = drain_backlog(run);
   run.hold_transition("recovery", quiet_rate, 2);
   const Phase& after = run.hold_phase("after", quiet_rate, seconds / 10);
@@ -322,7 +324,8 @@ void play_half_cpu(Run& run) {
   double lowest_rate = overload.to_rate(static_cast<double>(overload.counters.acknowledged_count));
   for (const Phase& second : run.get_report().timeline) {
     if (second.begin.time >= overload.begin.time && second.end.time <= backlog.end.time)
-      lowest_rate = std::min(lowest_rate, second.to_rate(static_cast<double>(second.counters.acknowledged_count)));
+      lowest_rate =
+          std::min(lowest_rate, second.to_rate(static_cast<double>(second.counters.acknowledged_count)));
   }
   run.expect_at_least(fmt::format("half CPU: commits in the worst second (peak {:.0f}/s)", peak), lowest_rate,
                       0.9 * peak, "/s");

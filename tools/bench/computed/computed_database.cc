@@ -223,8 +223,9 @@ class ComputedDatabaseFile final : public File {
   Location locate_slot(uint64_t slot) const {
     if (slot < stored_slot_count_) return {get_slot_offset(slot)};
     const uint64_t overflow_slot = slot - stored_slot_count_;
-    return {.offset = get_slot_offset(stored_slot_count_ + overflow_slot % (slot_count_ - stored_slot_count_)),
-            .overflow_offset = overflow_slot * kPageBytes};
+    return {
+        .offset = get_slot_offset(stored_slot_count_ + overflow_slot % (slot_count_ - stored_slot_count_)),
+        .overflow_offset = overflow_slot * kPageBytes};
   }
 
   void fill_page(PageNumber number, const Location& location, storage::PageSpan page) {
@@ -246,7 +247,8 @@ class ComputedDatabaseFile final : public File {
 }  // namespace
 
 uint64_t format_computed_database(File& file, const ComputedDatabase& database, uint64_t slot_count) {
-  const AlignedBuffer bytes(get_map_offset(database) + get_map_bytes(slot_count + database.overflow_slot_count));
+  const AlignedBuffer bytes(get_map_offset(database) +
+                            get_map_bytes(slot_count + database.overflow_slot_count));
   file.read_at(0, bytes.get_span(kPageBytes, storage::get_page_offset(database.first_page)));
   file.resize(0);
   file.write_at(0, bytes);

@@ -112,7 +112,8 @@ void generate_preload(const fs::path& state_directory, const GeneratedPreload& p
       throw std::runtime_error(fmt::format("--slot-overflow-file {} exists", database.overflow_path));
     file_system.open_file(database.overflow_path, Caching::kBuffered);
     database.overflow_slot_count =
-        std::min<uint64_t>(fs::space(database.overflow_path).available, kMaxOverflowBytes) / storage::kPageBytes;
+        std::min<uint64_t>(fs::space(database.overflow_path).available, kMaxOverflowBytes) /
+        storage::kPageBytes;
   }
 
   std::array<PageNumber, kLedgerTreeNames.size()> roots{};
@@ -129,7 +130,8 @@ void generate_preload(const fs::path& state_directory, const GeneratedPreload& p
     store_all_pages(*file, pages);
     store_request_ids(records_directory, preload.request_id_count);
   } else {
-    create_computed_file(database_path, {database, std::max<uint64_t>(preload.slot_bytes, kMiB) / storage::kPageBytes});
+    create_computed_file(database_path,
+                         {database, std::max<uint64_t>(preload.slot_bytes, kMiB) / storage::kPageBytes});
     add_computed_requests(records_directory, preload.request_id_count);
   }
   storage::write_manifest(file_system, pages_directory, *manifest);

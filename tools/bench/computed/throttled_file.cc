@@ -21,8 +21,7 @@ TimePoint reserve_operations(size_t count) {
   static std::mutex mutex;
   static TimePoint reserved_until;
   const std::lock_guard lock(mutex);
-  reserved_until =
-      std::max(reserved_until, Clock::now()) + Duration(std::chrono::seconds(count)) / rate;
+  reserved_until = std::max(reserved_until, Clock::now()) + Duration(std::chrono::seconds(count)) / rate;
   return reserved_until;
 }
 
