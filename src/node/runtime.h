@@ -95,12 +95,14 @@ class Runtime {
   // Consensus starts when the replay of the log has ended.
   LogReplay replay_;
   std::vector<execution::Engine::Event> replay_refusals_;
+  std::map<NodeId, TimePoint> replay_connection_times_;  // See InitialState::connection_ages.
   std::optional<ConsensusDriver> consensus_;
   std::optional<SnapshotFetcher> snapshot_fetcher_;
   bool can_serve_reads_ = false;
   TimePoint master_known_at_;  // Or when consensus started.
   bool is_isolated_ = false;   // It has known no master for isolated_read_timeout.
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<TimePoint> first_event_at_;  // Of the engine's events that this thread has not taken.
   TimePoint polled_at_;
   TimePoint next_sample_at_;
   TimePoint worked_at_;  // When a write, a read or a batch last passed this thread.
