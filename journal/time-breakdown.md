@@ -5,3 +5,70 @@
 Six nodes with 2 TB each cannot run on one machine: three nodes on its one disk reach a goodput of 26,000 to 33,000 of 40,000, and one node alone holds the rate.
 Do six 8-core machines with a disk each hold the burst for ten minutes? If not, which machine and which resource limit it? The smallest cluster that answers this
 has those six machines, and one for the clients of each site.
+
+## Method
+
+Each node is a virtual machine with 8 CPUs, 32 GiB and one virtio disk with a single queue. Links are software tunnels, which take 0.3 to 0.6 CPUs of a node, have an MTU of 60,000,
+and add about 3 ms to a round trip inside a site. The hosts have other tenants. The data is [computed](computed-data.md), and `memory_limit` is 16 GiB.
+
+```sh
+tools/bench/sample_node.py PROCESS_ID http://HOST:8441/metrics >a1.jsonl    # on each node
+quorate bench large --config cluster.toml --site a --slot-space 19GiB       # in each site
+tools/bench/time_table.py a1=a1.jsonl a2=a2.jsonl … --begin TIME --end TIME
+```
+
+Phase times are the upper bounds of histogram buckets. With six machines, the 90th percentile is the last one. A commit needs four, so the median follower decides its latency,
+and the last one only that of its own clients.
+
+## The limit
+
+| resource | counted from | limit |
+| --- | --- | --- |
+| latency | 10 ms between sites, 3 ms to the client's node, 3 ms more to the master for most clients, and 0.6 ms for eight dependent reads and a flush | about 17 ms. The measured median at 2,000 commands a second on warm data is 19 to 21. |
+| CPU | 7 CPUs beside the tunnel, at the goal of 32 µs a command plus about 15 for its disk I/O | 150,000 a second |
+| links | 150 bytes a command to each other site, at 1 Gbit/s | 800,000 a second |
+| disk | 0.62 random reads and 0.37 random writes a command, and the table below | **about 40,000 a second** on the slower disks, and 70,000 on the fastest |
+
+fio wrote random blocks of a 20 GB file, beside 25,000 random reads a second. Each cell has writes a second, then the reads' p99 in ms. An idle read takes 60 µs.
+
+| writes in flight | a1 | b2 | c2 |
+| --- | --- | --- | --- |
+| 1 of 4 KiB | 6,800; 1.0 | 6,400; 0.8 | 5,400; 0.8 |
+| 4 | 12,600; 4.2 | 20,700; 0.8 | 12,400; 1.9 |
+| 16 | 14,600; 7.8 | 46,600; 0.6 | 18,100; 6.5 |
+| 128 | 21,100; 28, and only 6,200 reads | 59,100; 3.4, and 17,500 reads | 23,100; 36, and 7,400 reads |
+| 16 of 64 KiB | 7,200; 12, and 14,200 reads | 9,600; 6.7, and 18,100 reads | 5,900; 19, and 13,000 reads |
+
+On a file of 2 GB the same disks did 59,000 to 104,000 writes a second. I first took that for their limit.
+
+## First run: 447d3632
+
+**The burst is not held.** The cluster acknowledged 22,600 of 40,000 commands a second, so the 24 million commands would take 1,060 s against a limit of 600.
+The run did not end: the 24 GB disks were full after 260 s, since new pages take 400 bytes a command beside the slots. So its answers were not checked.
+Two shorter runs, with right answers, separate the causes.
+
+| | 2 TB, 40,000 a second | 2 TB, 20,000, for 70 s | empty tables, 40,000, for 40 s |
+| --- | --- | --- | --- |
+| a request in the master's site, ms: p50; p99 | 10,400; 11,800 in the median second | 53; 762 | 34; 148 |
+| the master's queue: p50; p99 | 45; 1,000 | 5; 20 | 0.5; 8 |
+| its execution | 0.05; 5 | 0.05; 1 | 0.025; 0.5 |
+| a batch's replay, fastest follower | 20; 290 | 8; 30 | 2; 8 |
+| the same, median follower | 45; 1,500 | 11; 80 | 3; 250 |
+| the same, last follower | 80; 5,000 | 30; 750 | 130; 750 |
+| a flush, median node | 1; 20 | 1; 8 | 1; 8 |
+| the master's 8 CPUs: busy; stolen; idle | 4.8; 0.8; 2.2 | 4.4; 0.6; 2.8 | 4.0; 0.9; 2.9 |
+| a follower's, median | 3.9; 0.6; 3.3 | 3.4; 1.4; 3.5 | 3.3; 2.1; 3.2 |
+| of the master's busy CPUs: execution; page loader; front end; network | 2.1; 0.5; 0.4; 0.3 | 1.6; 0.5; 0.4; 0.4 | 1.8; 0; 0.4; 0.4 |
+| CPU µs an entry in execution: master; median follower | 78; 59 | 71; 54 | 42; 34 |
+| the master's traffic to peers | 16 MB/s | 13 MB/s | 26 MB/s |
+| share of the time in which a disk has a request | 60 to 84% | 57 to 73% | 29 to 37% |
+| mean time of a disk read, ms | 0.9 to 3.0 | 0.5 to 1.4 | |
+
+**The machines mostly wait.** No node uses more than 60% of its CPUs, and the links are idle.
+
+- **They wait for disk reads that queue behind checkpoints.** While a checkpoint writes its pages in place, a node's mean read time rises from 0.5 to between 2 and 12 ms, and the node falls up to 72,000 entries behind.
+  A descent of three cold levels then outlasts the 10 ms for which the master holds a command. A tenth of the reads block a worker, and only about 30 are in flight. The scan for damage reads up to 200 MB/s more.
+- **They wait for the host to run a CPU that has been idle.** With 0.3 CPUs busy, up to 0.6 more count as stolen. Every hand-over between threads pays that, so even warm data has a median of 34 ms.
+- **The last ones were last because of their machines.** In the two shorter runs the last follower had the most stolen time, about 3 CPUs. In the first run it had the slowest disk. All do the same work.
+- **Execution misses the processor's caches.** It takes three times as long as on one idle machine. `find_page`, `search_index_page` and `find_version` lead the profile, in the worker and again in the loader.
+- **Overload is unfair.** The master's site got 10,400 commands a second, and the others 7,100 and 5,200, with waits of 30 s.
