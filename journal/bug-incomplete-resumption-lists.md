@@ -57,9 +57,15 @@ Longer runs found five more, each about once in 10,000 seeds:
 One run failed because the checker was too strict: an old copy dropped an uncommitted tail that a resumption had later committed without it. The voters of that resumption keep it.
 Three more had the alarm on the other side because a node had chosen a history, or an operator's trust took effect, just as the faults ended. The checker now waits for the first, and exempts the second.
 An independent review (by a model) found that exemption too broad: it also disabled the progress check in runs without a fork. It now needs a fork.
-The review also found that 26% of forked runs are exempt from the progress check, and that 51 of about 10,000 runs, such as seed 700410, end with no writes
-and an alarm on the latest history. The cause is not isolated.
-A later run from seed 1,000,000, which a timeout ended before its 40,000 seeds, had one failure: `simulate --forks --seed 1020474` returns to an abandoned history. It is not diagnosed.
+The review also found that 26% of forked runs were exempt from the progress check, and that 51 of about 10,000 runs ended with no writes. One more run seemed to return to an abandoned history.
+
+| finding | cause | change |
+| --- | --- | --- |
+| the return to an abandoned history | The checker was wrong. Delayed votes let an isolated site complete a commit of its old term after the others had resumed, and the checker took that for the latest history. The cluster had kept the one that resumed last. | Only the first commit of a term can move the latest history to another branch. |
+| no writes | Rollbacks beyond the fault model left no quorum of disks that can be trusted, so the wait is right. | Every such run must now commit after `trust-disk`, or else after `force-quorum`. No run is exempt. |
+| four runs in 12,000 then failed | Each history had three of six voters, so all six raised the alarm, and both commands refuse such a node. | The manual gives the steps, and the simulator takes them. |
+
+In one of those four, a rolled-back node joined the earlier history just as the site with the later one returned. The checker still reports that, although no commit is lost.
 
 ## Rejected
 

@@ -43,9 +43,19 @@ size_t count_trusted_recoveries(const Cluster& cluster) {
   });
 }
 
-// Does what docs/operations.md prescribes for a cluster without a quorum, mildest step first. Returns whether
+// Does what the manual prescribes for a cluster without a quorum, mildest step first. Returns whether
 // the cluster then commits.
 bool resume_as_operator(Cluster& cluster) {
+  if (std::ranges::all_of(cluster.get_all_nodes(),
+                          [](const Node* node) { return node->get_core().get_alarm().has_value(); })) {
+    const std::vector<Node*> abandoned_nodes =
+        list_diverged_nodes(cluster, cluster.environment.history_checker.get_latest_commit());
+    for (Node* node : cluster.get_all_nodes()) node->kill_process();
+    cluster.run_for(kResumeTimeout);
+    for (Node* node : abandoned_nodes) node->wipe_disk();
+    for (Node* node : cluster.get_all_nodes()) node->start_process();
+    if (cluster.commit_write(kResumeTimeout)) return true;
+  }
   for (Node* node : cluster.get_all_nodes())
     node->run_input([](consensus::Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
   if (cluster.commit_write(kResumeTimeout)) return true;
