@@ -5,10 +5,10 @@
 namespace quorate::execution {
 namespace {
 
-// A restart replays up to about one and a half cycles. A shorter cycle writes hot pages more often, so only a
+// A restart replays up to about two cycles. A shorter cycle writes hot pages more often, so only a
 // node with many entries to replay has the short one.
 constexpr double kLongCycleSeconds = 30;
-constexpr double kShortCycleSeconds = 10;
+constexpr double kShortCycleSeconds = 5;
 constexpr double kShortCycleEntryCount = 100'000;
 constexpr double kMaxCycleEntryCount = 800'000;
 constexpr double kCompletionFraction = 0.85;  // Of the cycle.

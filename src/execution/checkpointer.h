@@ -5,6 +5,7 @@
 
 #include "base/wakeup.h"
 #include "execution/checkpoint_schedule.h"
+#include "storage/checkpoint/write_back.h"
 #include "storage/pages/page_store.h"
 #include "storage/records/record_store.h"
 
@@ -52,6 +53,7 @@ class Checkpointer {
   double initial_dirty_fraction_ = 0;
   bool was_requested_ = false;
 
+  storage::WriteBack write_back_;
   Wakeup wakeup_;
   std::jthread thread_;
 };

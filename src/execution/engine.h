@@ -38,6 +38,7 @@ class Engine {
     std::optional<std::chrono::seconds> request_id_retention;
     std::optional<Salvage> salvage;
     bool warms_cache = false;  // See storage::CacheWarmer.
+    storage::WriteBackMode write_back_mode = storage::WriteBackMode::kImmediate;
   };
 
   Engine(FileSystem& file_system, Options options);

@@ -21,12 +21,15 @@ StoredPageReader::StoredPageReader(const std::filesystem::path& state_directory)
   database_ = get_posix_file_system().open_file(directory_ / storage::kDatabaseFileName, Caching::kBuffered);
   journal_ = get_posix_file_system().open_file(directory_ / storage::kJournalFileName, Caching::kBuffered);
   storage::AlignedPage page{};
-  for (PageNumber position = 1; position <= manifest_.journal_page_count; ++position) {
-    const auto trailer = read_page(*journal_, position, page.bytes);
-    if (trailer && trailer->checkpoint_number == manifest_.checkpoint_number) {
-      journal_positions_[trailer->number] = position;
-    } else {
-      is_journal_damaged_ = true;  // Any page of the database file may be outdated.
+  for (const storage::JournalSegment& segment : manifest_.journal) {
+    for (PageNumber position = segment.first_position + 1;
+         position <= segment.first_position + segment.page_count; ++position) {
+      const auto trailer = read_page(*journal_, position, page.bytes);
+      if (trailer && trailer->checkpoint_number >= segment.checkpoint_number) {
+        journal_positions_[trailer->number] = position;
+      } else {
+        is_journal_damaged_ = true;  // Any page of the database file may be outdated.
+      }
     }
   }
 }
@@ -35,7 +38,7 @@ storage::DatabaseChunk StoredPageReader::read_chunk(uint64_t sequence_number) co
   storage::DatabaseChunk chunk{kCopyId, sequence_number};
   if (sequence_number > layout_.page_count / kChunkPageCount) {
     chunk.manifest = manifest_;
-    chunk.manifest->journal_page_count = 0;
+    chunk.manifest->journal.clear();
     return chunk;
   }
   storage::AlignedPage page{};

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace quorate::storage {
@@ -54,11 +55,13 @@ void write_manifest(FileSystem& file_system, const std::filesystem::path& direct
   const auto& [position, membership, semantics, layout_id] = manifest.metadata;
   if (layout_id != kUnknownLayoutId)
     return write_checked_file(file_system, path, kPageStoreFormatVersion, encode(manifest));
+  QUORATE_CHECK(manifest.journal.empty() || manifest.journal.back().first_position == 0);
+  const uint32_t journal_page_count = manifest.journal.empty() ? 0 : manifest.journal.back().page_count;
   write_checked_file(
       file_system, path, /*version=*/3,
       encode(Version3Manifest{manifest.checkpoint_number, position, membership, semantics,
                               manifest.page_count, PageSet::deserialize(manifest.free_pages).get_ranges(),
-                              manifest.journal_page_count, manifest.skipped_numbers}));
+                              journal_page_count, manifest.skipped_numbers}));
 }
 
 std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
@@ -67,11 +70,14 @@ std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
   if (!file) return std::nullopt;
   if (file->version == kPageStoreFormatVersion) return decode<CheckpointManifest>(file->contents);
   const Version3Manifest earlier = decode_earlier_manifest(*file);
+  std::vector<JournalSegment> journal;
+  if (earlier.journal_page_count != 0)
+    journal.push_back({.checkpoint_number = earlier.checkpoint_number, .page_count = earlier.journal_page_count});
   return {{earlier.checkpoint_number,
            {earlier.position, earlier.membership, earlier.semantics},
            earlier.page_count,
            PageSet(earlier.free_ranges).serialize(),
-           earlier.journal_page_count,
+           journal,
            earlier.skipped_numbers}};
 }
 

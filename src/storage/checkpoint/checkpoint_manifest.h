@@ -41,20 +41,30 @@ struct CheckpointRange {
   uint32_t end = 0;
 };
 
+// The pages that one checkpoint has appended to the journal. Their index follows them.
+struct JournalSegment {
+  uint32_t checkpoint_number = 0;
+  uint32_t previous_checkpoint_number = 0;  // 0 if it is unknown.
+  uint32_t first_position = 0;              // In pages from the start of the journal.
+  uint32_t page_count = 0;
+  uint64_t index_checksum = 0;  // 0 if there is no index.
+};
+
 // Describes the database file. Replacing it is the commit point of a checkpoint.
 struct CheckpointManifest {
   uint32_t checkpoint_number = 0;
   CheckpointMetadata metadata;
   PageNumber page_count = 0;
   std::string free_pages;  // A serialized PageSet.
-  // Pages at the start of the journal that may not have reached the database file.
-  uint32_t journal_page_count = 0;
+  // Oldest first. Their pages may not have reached the database file.
+  std::vector<JournalSegment> journal;
   // Ascending. Each run of the store skips numbers before its first checkpoint. A page with such a number is
   // from another continuation of this history, as in a file copy of a running node.
   std::vector<CheckpointRange> skipped_numbers;
 };
 
-// With kUnknownLayoutId it writes version 3, which the upgrade program can read.
+// With kUnknownLayoutId it writes version 3, which the upgrade program can read. That has at most one
+// segment, at the start of the journal.
 void write_manifest(FileSystem& file_system, const std::filesystem::path& directory,
                     const CheckpointManifest& manifest);
 // Returns nullopt if the directory has none. Throws as read_checked_file does.

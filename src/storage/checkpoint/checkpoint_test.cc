@@ -241,7 +241,7 @@ TEST_F(CorruptionTest, DetectsManifestOfAnotherCheckpoint) {
 
 TEST_F(CorruptionTest, DetectsDamagedJournal) {
   CheckpointManifest manifest = *read_manifest(disk_, kDirectory);
-  manifest.journal_page_count = 1;
+  manifest.journal = {{.checkpoint_number = manifest.checkpoint_number, .page_count = 1}};
   write_manifest(disk_, kDirectory, manifest);
   disk_.corrupt_byte(kDirectory / kJournalFileName, 200);
   expect_corruption(kJournalFileName);

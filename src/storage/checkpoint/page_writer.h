@@ -29,6 +29,7 @@ inline std::span<char> get_bytes(std::span<AlignedPage> pages) {
 class PageWriter {
  public:
   static constexpr size_t kMaxBatchPageCount = 128;
+  static constexpr size_t kMaxUnflushedBytes = size_t{4} << 20;
 
   PageWriter(File& file, PaceFunction pace) : file_(file), pace_(std::move(pace)) {}
 

@@ -93,7 +93,7 @@ void generate_preload(const fs::path& state_directory, const GeneratedPreload& p
   const fs::path pages_directory = state_directory / execution::kPagesDirectoryName;
   const fs::path database_path = pages_directory / storage::kDatabaseFileName;
   std::optional<storage::CheckpointManifest> manifest = storage::read_manifest(file_system, pages_directory);
-  if (!manifest || manifest->journal_page_count != 0)
+  if (!manifest || !manifest->journal.empty())
     throw std::runtime_error(
         fmt::format("{} is not from a node that has stopped cleanly", state_directory.string()));
   const LedgerPages pages(preload.user_count, manifest->page_count + 1);
