@@ -21,20 +21,27 @@ PageStoreOptions make_options(const std::filesystem::path& directory = kDirector
   return {.directory = directory, .cache_bytes = 32 * kMiB, .write_back_mode = WriteBackMode::kDeferred};
 }
 
+// Without a layout ID, each checkpoint would first write the journal back.
+void write_checkpoint(PageStore& store) {
+  store.begin_checkpoint(
+      {.position = {store.open_committed_snapshot().get_index(), Term{1}}, .layout_id = kInitialLayoutId});
+  store.write_checkpoint(skip_pacing);
+}
+
 void overwrite_pages(PageStore& store, PageModel& model, uint64_t new_value, size_t stride = 1) {
   PageChanges changes;
   for (auto& [number, value] : model) {
     if (number % stride == 0) changes.written.push_back(make_page_write(number, value = new_value + number));
   }
   commit_changes(store, std::move(changes));
-  run_checkpoint(store);
+  write_checkpoint(store);
 }
 
 // Leaves one segment with all pages of the result.
 PageModel fill_journal(PageStore& store) {
   PageModel model;
   commit_changes(store, allocate_pages(store, model, kPageCount, 0));
-  run_checkpoint(store);
+  write_checkpoint(store);
   overwrite_pages(store, model, 10'000);
   return model;
 }
@@ -69,7 +76,7 @@ TEST(JournaledFileTest, SurvivesPowerLossDuringCheckpointsAndPartialWriteBacks) 
         for (int round = 0; round < 8; ++round) {
           commit_changes(store, make_random_changes(store, model, random, 40));
           models[acknowledged_index + 1] = model;
-          run_checkpoint(store);
+          write_checkpoint(store);
           ++acknowledged_index;
           for (uint64_t count = random() % 20; count > 0; --count) store.get_journaled_file().write_back_pages(8);
         }
@@ -99,9 +106,9 @@ TEST(JournaledFileTest, ReusedPageIsNotReplacedByItsVersionInTheJournal) {
     model.erase(number);
   }
   commit_changes(store, std::move(changes));
-  run_checkpoint(store);
+  write_checkpoint(store);
   commit_changes(store, allocate_pages(store, model, 300, 20'000));
-  run_checkpoint(store);
+  write_checkpoint(store);
   ASSERT_TRUE(model.contains(10));
   for (int pass = 0; pass < 2; ++pass, write_back_all(store)) {
     evict_pages(store);
