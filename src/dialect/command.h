@@ -38,6 +38,9 @@ struct Expectation {
   // Of the result or the error. All zeros if the node stopped the statement, as on a timeout: the client
   // learned nothing from it, so the master skips it.
   Digest result_digest{};
+  std::optional<int64_t> statement_time_us;
+  // It has succeeded, and has read only pages. So only the master needs to repeat it.
+  bool is_pure_read = false;
 };
 
 struct SessionSetting {

@@ -32,14 +32,17 @@ enum class LockKind : uint8_t { kRow, kAdvisory, kAdvisoryPair };
 
 struct LockKey {
   LockKind kind = LockKind::kRow;
-  std::string table;  // Of a row, in lower case.
+  std::string table;  // Of a row, in lower case, as the statement that locked it saw it.
   // A hash of the row's primary key, or the advisory key. The first of a pair of keys is the high half.
   int64_t value = 0;
+  int64_t table_oid = 0;  // It identifies the table, whose name may change.
 
-  bool operator==(const LockKey&) const = default;
+  bool operator==(const LockKey& other) const {
+    return kind == other.kind && value == other.value && table_oid == other.table_oid;
+  }
   template <typename State>
   friend State AbslHashValue(State state, const LockKey& key) {  // NOLINT(readability-identifier-naming)
-    return State::combine(std::move(state), key.kind, key.table, key.value);
+    return State::combine(std::move(state), key.kind, key.value, key.table_oid);
   }
 };
 
@@ -52,6 +55,13 @@ struct Lock {
   friend State AbslHashValue(State state, const Lock& lock) {  // NOLINT(readability-identifier-naming)
     return State::combine(std::move(state), lock.key, lock.mode);
   }
+};
+
+// An update of a row's primary key. Both values are as in LockKey.
+struct KeyChange {
+  int64_t table_oid = 0;
+  int64_t old_value = 0;
+  int64_t new_value = 0;
 };
 
 inline constexpr const char* kDeadlockDetected = "40P01";

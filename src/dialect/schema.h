@@ -74,6 +74,11 @@ class Schema {
                                                          const std::string& /*name*/) {
     return std::nullopt;
   }
+  // Returns 0 for a table without an entry, such as an internal one.
+  int64_t find_table_oid(const std::string& name) {
+    const std::optional<CatalogEntry> entry = find_catalog_entry({ObjectKind::kTable}, name);
+    return entry ? entry->oid : 0;
+  }
   virtual const EnumType* find_enum(Type /*type*/) { return nullptr; }
 
   // Whether SQLite will compile the translation, and so report the errors that the translator leaves to it.

@@ -43,6 +43,7 @@ struct Attempt {
   storage::PageChanges pages;
   std::optional<MemoryLease> page_lease;  // Until `pages` are installed.
   RecordChanges records;
+  std::vector<sql::KeyChange> key_changes;
   sql::CommandResult result;
   ShortDigest digest{};
   bool has_page_digest = false;

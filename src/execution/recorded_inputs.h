@@ -88,6 +88,7 @@ class ReplayingEnvironment final : public EntryEnvironment {
         inputs_(inputs),
         max_working_memory_bytes_(max_working_memory_bytes) {}
 
+  bool is_log_replay() const override { return true; }
   size_t get_max_working_memory_bytes() const override { return max_working_memory_bytes_; }
   int64_t get_time_us() override { return inputs_.read<int64_t>(); }
   sql::RandomSeed get_random_seed() override { return inputs_.read<sql::RandomSeed>(); }

@@ -20,11 +20,13 @@ void RecordOverlay::reset(Environment* environment) {
 
 std::optional<std::string> RecordOverlay::read_record(std::string_view key) {
   if (const auto found = writes_.find(key); found != writes_.end()) return found->second.value;
+  ++read_count_;
   return call_external([&] { return environment_->read_record(key); });
 }
 
 RecordOverlay::ScanPage RecordOverlay::scan_records(std::string_view begin, std::string_view end,
                                                     size_t visible_key_count) {
+  ++read_count_;
   std::vector<storage::Record> stored =
       call_external([&] { return environment_->scan_records(begin, end, kScanPageRecordCount); });
   ScanPage page;

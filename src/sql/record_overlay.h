@@ -40,6 +40,7 @@ class RecordOverlay {
     writes_.at(key).value->append(suffix);
   }
 
+  uint64_t get_read_count() const { return read_count_; }  // Of the Environment's records and ranges.
   bool has_write(std::string_view key) const { return writes_.contains(key); }
 
   void add_pending_jobs(int64_t count) { pending_job_delta_ += count; }
@@ -66,6 +67,7 @@ class RecordOverlay {
   };
 
   Environment* environment_ = nullptr;
+  uint64_t read_count_ = 0;
   WriteMap writes_;
   size_t written_bytes_ = 0;  // Overwritten writes count too.
   size_t request_bytes_ = 0;  // The part that is in request records.

@@ -2,6 +2,7 @@
 
 #include "base/memory/memory_shares.h"
 #include "dialect/command.h"
+#include "dialect/lock.h"
 #include "storage/records/record_store.h"
 
 namespace quorate::sql {
@@ -32,6 +33,8 @@ class Environment {
   // Each is called at most once a command, and only if the command needs it.
   virtual int64_t get_time_us() = 0;
   virtual RandomSeed get_random_seed() = 0;
+  // The present time, if get_time_us is the start of an interactive block.
+  virtual std::optional<int64_t> find_statement_time_us() { return std::nullopt; }
 
   // Returns a positive value that the sequence `name` has not returned before. A new one starts at 1.
   virtual int64_t draw_sequence_value(std::string_view name) = 0;
@@ -49,6 +52,8 @@ class Environment {
 
   // Null unless the running statement is on its client's node, and may take locks.
   virtual LockProbe* find_lock_probe() { return nullptr; }
+  // Null except on a client's node. The executor appends the first rows that the transaction updates.
+  virtual std::vector<Lock>* find_updated_rows() { return nullptr; }
 
   // Null except on a client's node. The result lasts as long as the statement. Both wait for other nodes.
   virtual const ClusterActivity* find_activity() { return nullptr; }
@@ -60,6 +65,9 @@ class Environment {
 
   // Whether the execution is the master's, which may still reject the command for a reason of its own.
   virtual bool is_first_execution() const { return false; }
+
+  // Whether the execution repeats a log entry, whose expectations the master has checked.
+  virtual bool is_log_replay() const { return false; }
 
   // An import creates tables in any order, and its definitions were written for SQLite.
   virtual bool is_import() const { return false; }

@@ -22,6 +22,7 @@ std::string make_choice_name(std::string_view key) {
 
 void Inputs::reset(Environment* environment) {
   environment_ = environment;
+  environment_time_us_.reset();
   time_us_.reset();
   transaction_generator_.reset();
   end_statement();
@@ -30,12 +31,14 @@ void Inputs::reset(Environment* environment) {
 void Inputs::record_statement(Expectation& expectation) {
   recording_ = &expectation;
   if (!time_us_) time_us_ = expectation.time_us;
+  statement_time_us_ = expectation.statement_time_us;
   if (expectation.random_seed) statement_generator_.emplace(*expectation.random_seed);
 }
 
 void Inputs::replay_statement(const Expectation& expectation) {
   is_replaying_ = true;
   if (expectation.time_us) time_us_ = expectation.time_us;
+  statement_time_us_ = expectation.statement_time_us;
   if (expectation.random_seed) statement_generator_.emplace(*expectation.random_seed);
   bool is_claimed = false;
   for (const SequenceValue& drawn : std::views::reverse(expectation.sequence_values)) {
@@ -47,14 +50,39 @@ void Inputs::replay_statement(const Expectation& expectation) {
 void Inputs::end_statement() {
   recording_ = nullptr;
   is_replaying_ = false;
+  statement_time_us_.reset();
   statement_generator_.reset();
   replayed_sequence_values_.clear();
 }
 
 int64_t Inputs::get_time_us() {
-  if (!time_us_) time_us_ = call_external([&] { return environment_->get_time_us(); });
+  if (!time_us_) time_us_ = get_environment_time_us();
   if (recording_) recording_->time_us = time_us_;
   return *time_us_;
+}
+
+int64_t Inputs::get_statement_time_us() {
+  if (!statement_time_us_) {
+    // The master runs a statement that came with its block's COMMIT at its own time.
+    const int64_t transaction_time_us = get_time_us();
+    statement_time_us_ =
+        is_replaying_ ? transaction_time_us : std::max(transaction_time_us, get_local_time_us());
+  }
+  if (recording_) recording_->statement_time_us = statement_time_us_;
+  return *statement_time_us_;
+}
+
+int64_t Inputs::get_local_time_us() {
+  const std::optional<int64_t> time_us = environment_->find_statement_time_us();
+  return time_us ? *time_us : get_environment_time_us();
+}
+
+int64_t Inputs::get_environment_time_us() {
+  if (!environment_time_us_) {
+    ++call_count_;
+    environment_time_us_ = call_external([&] { return environment_->get_time_us(); });
+  }
+  return *environment_time_us_;
 }
 
 void Inputs::fill_random_bytes(std::span<uint8_t> output) {
@@ -68,6 +96,7 @@ void Inputs::fill_random_bytes(std::span<uint8_t> output) {
 
 int64_t Inputs::draw_sequence_value(std::string_view name, std::optional<KeyDraw> key) {
   if (const std::optional<int64_t> replayed = take_replayed_value(name)) return *replayed;
+  ++call_count_;
   const int64_t value = call_external(
       [&] { return key ? environment_->draw_key(name, *key) : environment_->draw_sequence_value(name); });
   if (recording_) record_value({std::string(name), value});
@@ -119,6 +148,7 @@ void Inputs::check_interrupt() {
 
 RandomGenerator& Inputs::get_transaction_generator() {
   if (!transaction_generator_) {
+    ++call_count_;
     transaction_generator_.emplace(call_external([&] { return environment_->get_random_seed(); }));
   }
   return *transaction_generator_;

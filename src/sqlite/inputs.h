@@ -27,6 +27,10 @@ class Inputs {
 
   // Constant within a transaction.
   int64_t get_time_us();
+  // Constant within a statement, and not below get_time_us.
+  int64_t get_statement_time_us();
+  // The same as far as the client's node knows, for a decision that a replay does not repeat.
+  int64_t get_local_time_us();
   void fill_random_bytes(std::span<uint8_t> output);
   int64_t draw_sequence_value(std::string_view name, std::optional<KeyDraw> key = std::nullopt);
   SequenceRange discard_cached_values(std::string_view name);
@@ -39,6 +43,9 @@ class Inputs {
     return environment_->signal_session(session, terminates);
   }
   LockProbe* find_lock_probe() const { return environment_->find_lock_probe(); }
+  std::vector<Lock>* find_updated_rows() const { return environment_->find_updated_rows(); }
+  // Of the Environment's methods whose answers the master logs.
+  uint64_t get_call_count() const { return call_count_; }
 
   // A value that a recorded statement chose for a key, and that its replay must choose too.
   struct Choice {
@@ -56,14 +63,18 @@ class Inputs {
   void check_interrupt();
 
  private:
+  int64_t get_environment_time_us();
   RandomGenerator& get_transaction_generator();
 
   Environment* environment_ = nullptr;
+  uint64_t call_count_ = 0;
+  std::optional<int64_t> environment_time_us_;
   std::optional<int64_t> time_us_;
   std::optional<RandomGenerator> transaction_generator_;
 
   Expectation* recording_ = nullptr;
   bool is_replaying_ = false;
+  std::optional<int64_t> statement_time_us_;
   std::optional<RandomGenerator> statement_generator_;
   // By sequence, last value first. A replay may draw from a sequence more or less often than the
   // recording did, and must never get another sequence's value.

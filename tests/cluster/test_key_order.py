@@ -89,3 +89,33 @@ def test_key_exceeds_those_of_the_earlier_holders_of_a_lock(cluster, connection,
         deposits = sorted(itertools.chain(*pool.map(deposit, cluster.nodes[:2] * 3, [0, 0, 1, 1, 2, 2])))
     keys = [(account, key) for account, _, key in deposits]
     assert keys == sorted(keys)
+
+
+INCREMENT = "UPDATE {0} SET balance = balance + 1"
+COPY_BALANCE = "INSERT INTO {1} (balance) SELECT balance FROM {0}"
+
+
+@pytest.mark.parametrize("definition, statements", [
+    ("", [INCREMENT, COPY_BALANCE]),
+    ("", ["SELECT 1", INCREMENT, COPY_BALANCE]),
+    ("", [f"{INCREMENT}; {COPY_BALANCE}"]),
+    ("", ["INSERT INTO {0} VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET balance = {0}.balance + 1",
+          "SAVEPOINT s", COPY_BALANCE]),
+    (f"CREATE TRIGGER {{0}} AFTER UPDATE ON {{0}} BEGIN {COPY_BALANCE}; END", [INCREMENT]),
+    (f"CREATE PROCEDURE {{0}}() AS $$ {INCREMENT}; {COPY_BALANCE} $$", ["CALL {0}()"])])
+def test_blocks_that_update_one_row_get_keys_in_commit_order(cluster, connection, ledger, definition,
+                                                             statements):
+    def deposit(node):
+        with node.connect() as client:
+            for _ in range(10):
+                with client.transaction():
+                    for statement in statements:
+                        client.execute(statement.format(account, ledger))
+
+    account = f"{ledger}_account"
+    connection.execute(f"CREATE TABLE {account} (id INT PRIMARY KEY, balance INT)")
+    connection.execute(f"INSERT INTO {account} VALUES (1, 0); {definition.format(account, ledger)}")
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(deposit, cluster.nodes[:2] * 3))
+    balances = connection.execute(f"SELECT balance FROM {ledger} ORDER BY id").fetchall()
+    assert balances == [(balance,) for balance in range(61)]

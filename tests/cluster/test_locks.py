@@ -98,6 +98,39 @@ def test_any_kind_of_key_identifies_a_row(connection, other, unique_name, defini
     assert list_free_ids(other, unique_name) == [2]
 
 
+def test_lock_follows_a_renamed_table(connection, other, rows):
+    connection.execute(f"BEGIN; SELECT * FROM {rows} WHERE id = 1 FOR UPDATE")
+    other.execute(f"ALTER TABLE {rows} RENAME TO {rows}_renamed; CREATE TABLE {rows} AS SELECT 1 AS id")
+    assert list_free_ids(other, f"{rows}_renamed") == [2, 3]
+    assert list_free_ids(other, rows) == [1]
+
+
+@pytest.mark.parametrize("definition", ["(id INT PRIMARY KEY, value TEXT)",
+                                        "(id INT, value TEXT, PRIMARY KEY (value, id))",
+                                        "(id INT, value TEXT, PRIMARY KEY (value, id)) WITHOUT ROWID"])
+def test_lock_follows_a_changed_key(connection, other, unique_name, definition):
+    connection.execute(f"CREATE TABLE {unique_name} {definition}")
+    connection.execute(f"INSERT INTO {unique_name} VALUES (1, 'a'), (2, 'a')")
+    connection.execute(f"BEGIN; SELECT * FROM {unique_name} WHERE id = 1 FOR UPDATE")
+    for free_id in (12, 22):
+        other.execute(f"UPDATE {unique_name} SET id = id + 10")
+        assert list_free_ids(other, unique_name) == [free_id]
+    connection.execute("ROLLBACK")
+    assert list_free_ids(other, unique_name) == [21, 22]
+
+
+def test_table_lock_needs_a_block_and_a_table(connection, other, rows):
+    lock = "LOCK TABLE {} IN ACCESS SHARE MODE"
+    with expect_sqlstate("25P01"):
+        connection.execute(lock.format(rows))
+    with expect_sqlstate("42P01"), connection.transaction():
+        connection.execute(lock.format(f"{rows}, {rows}_missing"))
+    other.execute(f"CREATE TABLE {rows}_new (id INT)")
+    connection.execute(f"{lock.format(f'{rows}, public.{rows}_new')}; SET LOCAL app.a = 1")
+    assert (int(fetch_value(connection, "SHOW quorate.commit_index")) >=
+            int(fetch_value(other, "SHOW quorate.commit_index")))
+
+
 def test_copy_locks_the_rows_of_its_query(connection, other, rows):
     connection.execute("BEGIN")
     with connection.cursor().copy(f"COPY (SELECT id FROM {rows} WHERE id = 1 FOR UPDATE) TO STDOUT") as copy:
@@ -398,6 +431,15 @@ def test_commit_repeats_the_answers_of_advisory_functions(cluster, connection, o
     assert values == [("new++",), ("new",), ("new++",)]
 
 
+def test_query_tries_many_held_advisory_locks(connection, other, key):
+    keys = f"SELECT {key}::bigint * 1000 + n AS id FROM generate_series(1, 300) AS n"
+    other.execute(f"SELECT pg_advisory_lock(id) FROM ({keys} LIMIT 200) AS keys")
+    claim = f"SELECT id % 1000 FROM ({keys}) AS keys WHERE pg_try_advisory_lock(id) LIMIT 2"
+    assert connection.execute(claim).fetchall() == [(201,), (202,)]
+    count = f"SELECT count(*) FROM pg_locks WHERE pid = {connection.info.backend_pid}"
+    wait_until(lambda: fetch_value(other, count) == 2, "only the returned keys are locked")
+
+
 def test_procedure_locks_in_an_interactive_block(connection, other, rows):
     connection.execute(f"CREATE PROCEDURE {rows}(n INT) AS "
                        f"$$ SELECT id FROM {rows} WHERE id = :n FOR UPDATE $$")
@@ -412,6 +454,38 @@ def test_read_only_role_cannot_lock_rows(cluster, connection, rows, key):
         assert fetch_value(reader, f"SELECT pg_try_advisory_lock({key})")
         with expect_sqlstate("42501"):
             reader.execute(f"SELECT 1 FROM {rows} FOR SHARE")
+
+
+def try_increment(client):
+    """Reads and writes the counter in a block without a lock, and returns whether the block committed."""
+    with contextlib.suppress(psycopg.errors.SerializationFailure):
+        with client.transaction():
+            client.execute("UPDATE counter SET value = %s", [fetch_value(client, "SELECT value FROM counter") + 1])
+        return True
+    return False
+
+
+@pytest.mark.parametrize("near_client_count", [1, 4])
+def test_far_block_commits_on_a_hot_row(start_cluster, pool, near_client_count):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "100")
+    master = cluster.wait_for_master_in("a")
+    master.query("CREATE TABLE counter AS SELECT 0 AS value")
+    is_stopping = threading.Event()
+
+    def count_increments():
+        with master.connect() as client:
+            return sum(try_increment(client) for _ in iter(is_stopping.is_set, True))
+
+    near_counts = [pool.submit(count_increments) for _ in range(near_client_count)]
+    try:
+        with cluster.get_node("c1").connect() as far_client:
+            far_count = sum(try_increment(far_client) for _ in range(12))
+    finally:
+        is_stopping.set()
+    assert far_count >= 6
+    near_count = sum(count.result() for count in near_counts)
+    assert near_count >= far_count / 2
+    assert master.query("SELECT value FROM counter") == [(near_count + far_count,)]
 
 
 @pytest.fixture

@@ -18,20 +18,3 @@ def test_concurrent_inserts_do_not_exhaust_a_small_sequence(cluster, connection,
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(copy_rows, range(8)))
     assert connection.execute(f"SELECT count(*) FROM {unique_name}").fetchone() == (24_000,)
-
-
-def test_blocks_that_update_one_row_get_keys_in_commit_order(cluster, connection, unique_name):
-    def deposit(node):
-        with node.connect() as client:
-            for _ in range(20):
-                with client.transaction():
-                    client.execute(f"UPDATE {unique_name} SET balance = balance + 1")
-                    client.execute(f"INSERT INTO {ledger} (balance) SELECT balance FROM {unique_name}")
-
-    ledger = f"{unique_name}_ledger"
-    connection.execute(f"CREATE TABLE {unique_name} AS SELECT 0 AS balance")
-    connection.execute(f"CREATE TABLE {ledger} (id BIGSERIAL PRIMARY KEY, balance INT)")
-    with ThreadPoolExecutor(6) as executor:
-        list(executor.map(deposit, cluster.nodes[:2] * 3))
-    balances = connection.execute(f"SELECT balance FROM {ledger} ORDER BY id").fetchall()
-    assert balances == sorted(balances)

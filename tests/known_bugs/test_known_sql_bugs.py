@@ -1,7 +1,6 @@
 """The README's known issues that need no faults. Each test states the right behavior, and fails."""
 
 import contextlib
-import time
 
 import psycopg
 import pytest
@@ -64,13 +63,6 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
-
-
-def test_statement_timestamp_advances_in_a_block(connection):
-    with connection.transaction():
-        connection.execute("SELECT now()")
-        time.sleep(0.01)
-        assert connection.execute("SELECT statement_timestamp() > now()").fetchall() == [(True,)]
 
 
 def test_whole_row_in_a_view_follows_its_table(connection, unique_name):

@@ -99,7 +99,8 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
                                 "Lock the rows of its table.");
     }
     locked_tables.push_back({to_lower(definition->name), clause->mode, clause->wait,
-                             format_row_key(*scope.find_source(item.get_name()), *definition)});
+                             format_row_key(*scope.find_source(item.get_name()), *definition),
+                             context_.schema.find_table_oid(definition->name)});
   }
   return locked_tables;
 }
@@ -118,7 +119,7 @@ void Resolver::apply_row_locks(const Query& query, const QueryResult& result) {
   for (size_t index = 0; index < result.locked_tables.size(); ++index) {
     const LockedTable& table = result.locked_tables[index];
     key_items += fmt::format(", {} AS quorate_lock_key_{} ", table.key, index);
-    arguments += fmt::format(", {}, {}, quorate_lock_key_{}", quote_literal(table.name),
+    arguments += fmt::format(", {}, {}, {}, quorate_lock_key_{}", quote_literal(table.name), table.oid,
                              fmt::underlying(table.mode), index);
   }
   const uint32_t from_index = block.items.empty() ? block.range.begin + 1 : block.items.back().range.end;

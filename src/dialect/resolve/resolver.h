@@ -82,6 +82,7 @@ class Resolver {
     LockMode mode{};
     LockWait wait{};
     std::string key;  // The translation of LockKey::value.
+    int64_t oid = 0;
   };
 
   // The result columns of the blocks of a query that are resolved so far.

@@ -182,16 +182,20 @@ bool parse_name_or_all(TokenCursor& cursor, ParsedStatement& statement, Statemen
   return set_result(statement, kind, std::move(verb), NameDetails{cursor.read_folded_name()});
 }
 
+// Its NameDetails hold a query of each table.
 bool parse_table_lock(TokenCursor& cursor, ParsedStatement& statement) {
   cursor.accept_token("TABLE");
+  std::string queries;
   do {
+    const uint32_t begin = cursor.get_index();
     read_object_name(cursor);
+    queries += fmt::format("SELECT 1 FROM {};", cursor.get_text({begin, cursor.get_index()}));
   } while (cursor.accept_token(","));
   if (!cursor.accept_sequence({"IN", "ACCESS", "SHARE", "MODE"}))
     cursor.throw_unsupported(0, "LOCK TABLE in a mode other than ACCESS SHARE",
                              "Transactions are serializable. To make them wait, use an advisory lock.");
   cursor.accept_token("NOWAIT");
-  return set_result(statement, StatementKind::kLockTable, "LOCK TABLE");
+  return set_result(statement, StatementKind::kLockTable, "LOCK TABLE", NameDetails{std::move(queries)});
 }
 
 bool parse_cleanup(TokenCursor& cursor, ParsedStatement& statement) {

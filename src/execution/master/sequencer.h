@@ -30,6 +30,7 @@ class Sequencer {
     Index last_index;
     std::string encoded_entries;
     std::vector<OwnResult> own_results;
+    std::vector<sql::KeyChange> key_changes;
   };
 
   Replica& replica_;

@@ -42,8 +42,12 @@ void LockRouter::receive_requests(NodeId peer, LockRequests requests) {
 
 void LockRouter::apply_fence(Term term, LockFence fence, execution::Task& task) {
   const bool is_required = fence.is_required;
-  if (LockServer* server = find_server(term))
-    task.lock_token = server->admit_write(task.id.origin, task.connection_id, std::move(fence));
+  if (LockServer* server = find_server(term)) {
+    if (server->is_contended_by_other(task.id.origin, task.connection_id, fence, task.received_at))
+      return task.replace_with_failure(make_contended_row_error());
+    if (fence.lease_number != 0)
+      task.lock_token = server->admit_write(task.id.origin, task.connection_id, std::move(fence));
+  }
   if (is_required && !task.lock_token) task.replace_with_failure(make_lost_lock_error());
 }
 

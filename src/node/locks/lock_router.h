@@ -33,6 +33,10 @@ class LockRouter {
 
   // Makes `task`, which has arrived in `term`, keep its connection's locks, or fail if they are lost.
   void apply_fence(Term term, LockFence fence, execution::Task& task);
+  // Call before any client can see the batch that this master has `sealed`.
+  void follow_key_changes(const execution::ExecutedBatch& sealed) {
+    if (server_) server_->follow_key_changes(sealed.key_changes, sealed.batch.last_index);
+  }
 
  private:
   // Returns null unless this node is the master of `term`.

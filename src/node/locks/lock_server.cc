@@ -49,6 +49,16 @@ std::shared_ptr<void> LockServer::admit_write(execution::OriginId origin, uint64
   return token;
 }
 
+bool LockServer::is_contended_by_other(execution::OriginId origin, uint64_t connection_id,
+                                       const LockFence& fence, TimePoint now) const {
+  const auto client =
+      std::ranges::find_if(clients_, [&](const auto& entry) { return entry.second.origin == origin; });
+  const LockOwner writer{client != clients_.end() ? client->second.id : 0, connection_id};
+  return std::ranges::any_of(fence.rewritten_rows, [&](const sql::LockKey& key) {
+    return table_.is_contended_by_other(writer, key, now);
+  });
+}
+
 void LockServer::poll(TimePoint now) {
   resume_writers(now);
   if (now >= next_expiry_at_) {
@@ -115,8 +125,12 @@ void LockServer::add_result(LockOwner owner, NumberedLockResult result) {
 }
 
 void LockServer::send_results() {
-  for (LockTable::Reply& reply : table_.take_replies())
+  for (LockTable::Reply& reply : table_.take_replies()) {
+    // The row's last writer may have held no lock.
+    if (reply.is_contended)
+      reply.result.release_index = std::max(reply.result.release_index, host_.get_installed_index());
     add_result(reply.owner, {reply.request_id, std::move(reply.result)});
+  }
   for (auto& [node, client] : clients_) {
     if (client.results.empty()) continue;
     host_.send_replies(node, {client.origin, client.lease_number, /*has_lease_expired=*/false,

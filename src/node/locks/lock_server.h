@@ -28,6 +28,12 @@ class LockServer {
   // Returns a token, which the caller keeps until the write has its log entry. Returns null if the write must
   // fail.
   std::shared_ptr<void> admit_write(execution::OriginId origin, uint64_t connection_id, LockFence fence);
+  // See AcquireLocks::is_contended.
+  bool is_contended_by_other(execution::OriginId origin, uint64_t connection_id, const LockFence& fence,
+                             TimePoint now) const;
+  void follow_key_changes(std::span<const sql::KeyChange> changes, Index index) {
+    for (const sql::KeyChange& change : changes) table_.follow_key_change(change, index);
+  }
   // Call after a write has got its entry, and every few milliseconds.
   void poll(TimePoint now);
 

@@ -1,7 +1,5 @@
 #include "node/locks/lock_table.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -35,25 +33,64 @@ void LockTable::release(LockOwner owner_id, const ReleaseLocks& request, Index i
   if (found == owners_.end()) return;
   Owner& owner = found->second;
   // An advisory lock often guards the writes of another connection, as in migration tools.
-  const auto get_index = [&](const Slot& slot) {
-    return request.has_written || slot.first.kind != sql::LockKind::kRow ? index : Index();
+  const auto get_index = [&](const sql::LockKey& key) {
+    return request.has_written || key.kind != sql::LockKind::kRow ? index : Index();
   };
   if (owner.request) serve_waiters(end_wait(owner), now);
   if (request.releases_all) {
     for (Slot* slot : std::vector(owner.held.begin(), owner.held.end()))
-      remove_holder(owner, *slot, std::nullopt, get_index(*slot), now);
+      remove_holder(owner, *slot, std::nullopt, get_index(slot->first), now);
+    owner.later_keys.clear();
   }
-  for (const sql::Lock& lock : request.locks) {
-    const auto slot = entries_.find(lock.key);
-    if (slot != entries_.end() && owner.held.contains(&*slot))
-      remove_holder(owner, *slot, lock.mode, get_index(*slot), now);
-  }
+  for (const sql::Lock& lock : request.locks) release_lock(owner, lock, get_index(lock.key), now);
   if (owner.request) {
     finish_request(owner, LockStatus::kCancelled);
   } else {
     remove_if_unused(owner);
   }
   resume_requests(now);
+}
+
+void LockTable::release_lock(Owner& owner, const sql::Lock& lock, Index index, TimePoint now) {
+  for (std::vector<sql::LockKey> keys = {lock.key}; !keys.empty();) {
+    const sql::LockKey key = std::move(keys.back());
+    keys.pop_back();
+    if (const auto later = owner.later_keys.extract(sql::Lock{key, lock.mode}))
+      keys.insert(keys.end(), later.mapped().begin(), later.mapped().end());
+    const auto slot = entries_.find(key);
+    if (slot != entries_.end() && owner.held.contains(&*slot))
+      remove_holder(owner, *slot, lock.mode, index, now);
+  }
+}
+
+void LockTable::follow_key_change(const sql::KeyChange& change, Index index) {
+  const sql::LockKey old_key{.value = change.old_value, .table_oid = change.table_oid};
+  // A later holder of the old key must see that the row no longer has it.
+  Index& release_index = get_release_index(old_key);
+  release_index = std::max(release_index, index);
+  const auto found = entries_.find(old_key);
+  if (found == entries_.end() || found->second.holders.empty()) return;
+  const Slot& old_slot = *found;
+  sql::LockKey new_key = old_slot.first;
+  new_key.value = change.new_value;
+  Slot& slot = *entries_.try_emplace(new_key, Entry{.granted_at = old_slot.second.granted_at}).first;
+  for (const Holder& holder : old_slot.second.holders) {
+    const auto is_same = [&](const Holder& other) {
+      return other.owner == holder.owner && other.mode == holder.mode;
+    };
+    if (std::ranges::any_of(slot.second.holders, is_same)) continue;
+    slot.second.holders.push_back(holder);
+    holder.owner->held.insert(&slot);
+    holder.owner->later_keys[{old_key, holder.mode}].push_back(new_key);
+  }
+}
+
+bool LockTable::is_contended_by_other(LockOwner writer, const sql::LockKey& key, TimePoint now) const {
+  const auto slot = entries_.find(key);
+  if (slot == entries_.end() || now - slot->second.granted_at >= kImplicitWaitTimeout) return false;
+  return std::ranges::any_of(slot->second.holders, [&](const Holder& holder) {
+    return holder.is_contended && holder.owner->id != writer;
+  });
 }
 
 bool LockTable::Request::has_timed_out(TimePoint now) const {
@@ -123,7 +160,7 @@ void LockTable::grant(Owner& owner, size_t lock_index, TimePoint now) {
     return holder.owner == &owner && holder.mode == lock.mode;
   };
   if (owner.held.insert(&slot).second || std::ranges::none_of(slot.second.holders, is_same))
-    slot.second.holders.push_back({&owner, lock.mode});
+    slot.second.holders.push_back({&owner, lock.mode, request.operation.is_contended});
   slot.second.granted_at = now;
   request.result.states[lock_index] = LockState::kGranted;
   request.result.release_index = std::max(request.result.release_index, get_release_index(lock.key));
@@ -195,7 +232,7 @@ void LockTable::finish_request(Owner& owner, LockStatus status) {
   } else {
     result.status = status;
   }
-  replies_.push_back({owner.id, owner.request->id, std::move(result)});
+  replies_.push_back({owner.id, owner.request->id, std::move(result), owner.request->operation.is_contended});
   owner.request.reset();
   remove_if_unused(owner);
 }

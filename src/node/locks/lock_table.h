@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
@@ -35,6 +36,7 @@ class LockTable {
     LockOwner owner;
     uint64_t request_id = 0;
     LockResult result;
+    bool is_contended = false;  // See AcquireLocks.
   };
 
   struct Row {
@@ -50,6 +52,10 @@ class LockTable {
   void acquire(LockOwner owner, uint64_t request_id, AcquireLocks request, TimePoint now);
   // `index` is at least that of the owner's last write.
   void release(LockOwner owner, const ReleaseLocks& request, Index index, TimePoint now);
+  // The entry at or below `index` has changed a row's key. Its holders now also hold the new key.
+  void follow_key_change(const sql::KeyChange& change, Index index);
+  // See AcquireLocks::is_contended.
+  bool is_contended_by_other(LockOwner writer, const sql::LockKey& key, TimePoint now) const;
   // Call every few milliseconds.
   void expire_waits(TimePoint now);
   std::vector<Reply> take_replies() { return std::exchange(replies_, {}); }
@@ -68,6 +74,7 @@ class LockTable {
   struct Holder {
     Owner* owner = nullptr;
     sql::LockMode mode{};
+    bool is_contended = false;
   };
   struct Entry {
     absl::InlinedVector<Holder, 1> holders;
@@ -93,6 +100,8 @@ class LockTable {
     LockOwner id;
     absl::flat_hash_set<Slot*> held;
     std::optional<Request> request;
+    // By a lock that it has asked for, the later keys of that row. They are released together.
+    absl::flat_hash_map<sql::Lock, std::vector<sql::LockKey>> later_keys;
   };
 
   static bool has_conflicting_holder(const Entry& entry, const Owner& owner, sql::LockMode mode);
@@ -105,6 +114,7 @@ class LockTable {
   Slot& end_wait(Owner& owner);
   void finish_request(Owner& owner, LockStatus status);
   void remove_holder(Owner& owner, Slot& slot, std::optional<sql::LockMode> mode, Index index, TimePoint now);
+  void release_lock(Owner& owner, const sql::Lock& lock, Index index, TimePoint now);
   void serve_waiters(Slot& slot, TimePoint now);
   void grant_awaited_lock(Owner& owner, TimePoint now);
   void resume_requests(TimePoint now);

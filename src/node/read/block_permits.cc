@@ -16,12 +16,22 @@ bool BlockPermits::try_grow(TimePoint now) {
   {
     const std::lock_guard lock(growth_mutex_);
     if (count_ >= max_count_ || now < next_growth_at_) return false;
-    next_growth_at_ =
-        std::max(next_growth_at_, now - int{kMaxGrowthBurst - 1} * kGrowthInterval) + kGrowthInterval;
-    ++count_;
+    add_permit(now);
   }
   queue_.release();
   return true;
+}
+
+void BlockPermits::acquire_at_once(TimePoint now) {
+  if (queue_.try_acquire()) return;
+  const std::lock_guard lock(growth_mutex_);
+  add_permit(now);
+}
+
+void BlockPermits::add_permit(TimePoint now) {
+  next_growth_at_ =
+      std::max(next_growth_at_, now - int{kMaxGrowthBurst - 1} * kGrowthInterval) + kGrowthInterval;
+  ++count_;
 }
 
 bool BlockPermits::try_shrink() {

@@ -4,7 +4,8 @@
 
 namespace quorate::node {
 
-// One permit for each open transaction block. Their number follows the demand, but rises at a bounded rate.
+// One permit for each transaction block that is starting, or keeps an SQLite connection while it is idle.
+// Their number follows the demand, but rises at a bounded rate.
 //
 // Each further block needs a new SQLite connection, which costs as much as twenty short blocks. Unpaced, a
 // surge would slow the open blocks, so that still more overlap. Thread-safe.
@@ -17,6 +18,8 @@ class BlockPermits {
 
   // See PermitQueue.
   void acquire(Interrupt interrupt, TimePoint now, PermitQueue::OnAcquired on_acquired);
+  // For a block that cannot wait. A new permit delays the growth for others.
+  void acquire_at_once(TimePoint now);
   void release() { queue_.release(); }
   void drop_waiters() { queue_.drop_waiters(); }
   size_t expire_waiters(TimePoint now) { return queue_.expire_waiters(now); }
@@ -29,6 +32,7 @@ class BlockPermits {
 
  private:
   bool try_grow(TimePoint now);
+  void add_permit(TimePoint now);  // Needs `growth_mutex_`.
 
   const size_t max_count_;
   PermitQueue queue_{0};

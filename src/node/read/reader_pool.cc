@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <future>
+#include <ranges>
 
 #include "base/metrics.h"
 #include "execution/master/request_retention.h"
@@ -19,6 +20,7 @@ constexpr size_t kMaxSlowReadCount = 64;
 constexpr size_t kMaxSlowBlockStatementCount = 96;
 constexpr size_t kMaxThreadCount = kMaxSlowReadCount + kMaxSlowBlockStatementCount + 16;
 constexpr size_t kTasksPerWorker = 4;
+constexpr size_t kRecentExecutorCount = 16;
 // Reads and logins may open this many transactions past the limit, so that idle blocks cannot stop them.
 constexpr size_t kReservedTransactionCount = 512;
 
@@ -46,21 +48,37 @@ bool is_pool_exhausted_error(const SqlException& exception) {
 
 class ReaderPool::Transaction final : public LocalTransaction, private sql::Environment {
  public:
-  Transaction(ReaderPool& pool, SnapshotUse use, std::unique_ptr<sql::Executor> executor,
-              execution::CommittedSnapshot snapshot)
+  // Takes over one of `pool.open_transaction_count_`.
+  Transaction(ReaderPool& pool, const SnapshotRequest& request, execution::CommittedSnapshot snapshot)
       : pool_(pool),
-        use_(use),
-        executor_(std::move(executor)),
+        use_(request.use),
+        block_time_us_(request.block_time_us),
         records_(std::move(snapshot.records)),
         pages_(pool.replica_.get_pages(), std::move(snapshot.pages),
-               storage::PageTransaction::Purpose::kLocal, pool.replica_.get_max_overlay_bytes()) {
-    executor_->begin_local(pages_, *this);
-  }
+               storage::PageTransaction::Purpose::kLocal, pool.replica_.get_max_overlay_bytes()) {}
 
   ~Transaction() override {
-    executor_->end_local();
-    pool_.return_executor(std::move(executor_));
+    if (executor_) {
+      executor_->end_local();
+      pool_.return_executor(std::move(executor_));
+    }
+    --pool_.open_transaction_count_;
     release_permit();
+  }
+
+  // Only the threads' own connections then stay in use, with their plans and pages in the CPU caches. A
+  // snapshot with a former schema keeps its connection, which each other statement would have to replace.
+  void suspend() override {
+    if (use_ != SnapshotUse::kBlock || !executor_) return;
+    write_attempt_count_ = executor_->get_write_attempt_count();
+    if (pages_.get_snapshot().get_schema_version() == pool_.replica_.get_committed_schema_version() &&
+        executor_->try_suspend_local(suspended_)) {
+      pool_.return_executor(std::move(executor_));
+      block_permit.reset();
+    } else if (!block_permit) {
+      pool_.open_blocks_.acquire_at_once(Clock::now());
+      block_permit.reset(&pool_.open_blocks_);
+    }
   }
 
   Index get_commit_index() const override { return pages_.get_snapshot().get_index(); }
@@ -103,9 +121,14 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     return start_statement().find_user_local(name);
   }
   std::vector<sql::Statement> list_sequence_updates() const override {
-    return executor_->list_sequence_updates();
+    // A block that has called setval is not suspended.
+    return executor_ ? executor_->list_sequence_updates() : std::vector<sql::Statement>();
   }
-  uint64_t get_write_attempt_count() const override { return executor_->get_write_attempt_count(); }
+  uint64_t get_write_attempt_count() const override {
+    return executor_ ? executor_->get_write_attempt_count() : write_attempt_count_;
+  }
+  std::span<const sql::Lock> get_updated_rows() const override { return updated_rows_; }
+  std::optional<KeyDraws> take_key_draws() override { return std::exchange(key_draws_, std::nullopt); }
   bool has_lease_contended_since(TimePoint start) const override {
     return pages_.get_lease().is_contended_since(start);
   }
@@ -116,6 +139,12 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   using StatementFunction = absl::FunctionRef<sql::StatementResult()>;
 
   sql::Executor& start_statement() {
+    if (!executor_) {
+      std::unique_ptr<sql::Executor> executor = pool_.take_executor();
+      executor->begin_local(pages_, *this);
+      if (suspended_) executor->resume_local(*suspended_);
+      executor_ = std::move(executor);
+    }
     if (needs_restart_) {
       executor_->end_local();
       pages_.drop_overlay();
@@ -130,6 +159,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   // An idle block holds no permit.
   void end_statement() {
     activity_.reset();
+    if (std::exchange(has_drawn_key_, false)) key_draws_->updated_row_count = updated_rows_.size();
     if (!is_read()) release_permit();
   }
 
@@ -215,21 +245,30 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   bool signal_session(const sql::SessionActivity& session, bool terminates) override {
     return pool_.activity_.signal_session(session.node, {session.process_id, terminates});
   }
-  int64_t get_time_us() override { return get_wall_time_us(); }
+  std::vector<sql::Lock>* find_updated_rows() override { return &updated_rows_; }
+  int64_t get_time_us() override { return block_time_us_ ? *block_time_us_ : get_wall_time_us(); }
+  std::optional<int64_t> find_statement_time_us() override {
+    return block_time_us_ ? std::optional(get_wall_time_us()) : std::nullopt;
+  }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
   int64_t draw_sequence_value(std::string_view name) override {
-    return draw_cached_value(name, std::nullopt);
+    return draw_cached_value(name, std::nullopt).value;
   }
   int64_t draw_key(std::string_view name, sql::KeyDraw draw) override {
     const auto [counter, is_new] = snapshot_counters_.try_emplace(std::string(name));
     if (is_new) counter->second = execution::read_sequence_counter(*records_, name);
-    return draw_cached_value(name, SequenceCache::KeyOrder{.draw = draw,
-                                                           .key_index = key_index_,
-                                                           .snapshot_index = get_commit_index(),
-                                                           .snapshot_counter = counter->second,
-                                                           .opened_at = opened_at_});
+    const auto [value, key_index] =
+        draw_cached_value(name, SequenceCache::KeyOrder{.draw = draw,
+                                                        .key_index = key_index_,
+                                                        .snapshot_index = get_commit_index(),
+                                                        .snapshot_counter = counter->second,
+                                                        .opened_at = opened_at_});
+    has_drawn_key_ = true;
+    key_draws_ = {.key_index = key_draws_ ? std::min(key_draws_->key_index, key_index) : key_index};
+    return value;
   }
-  int64_t draw_cached_value(std::string_view name, const std::optional<SequenceCache::KeyOrder>& order) {
+  SequenceCache::DrawnValue draw_cached_value(std::string_view name,
+                                              const std::optional<SequenceCache::KeyOrder>& order) {
     return pool_.sequences_.draw_value(name, order, Clock::now(), [this] {
       const TimePoint now = Clock::now();
       check_deadline(now);
@@ -265,7 +304,13 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   ReaderPool& pool_;
   const SnapshotUse use_;
-  std::unique_ptr<sql::Executor> executor_;
+  const std::optional<int64_t> block_time_us_;
+  std::unique_ptr<sql::Executor> executor_;  // Null before the first statement, and while it is suspended.
+  sql::SuspendedTransactionPointer suspended_;
+  uint64_t write_attempt_count_ = 0;  // At the suspension.
+  std::vector<sql::Lock> updated_rows_;
+  std::optional<KeyDraws> key_draws_;
+  bool has_drawn_key_ = false;  // In the running statement.
   std::shared_ptr<const storage::RecordReader> records_;
   storage::PageTransaction pages_;
   absl::flat_hash_map<std::string, int64_t> snapshot_counters_;  // By sequence.
@@ -358,35 +403,40 @@ void ReaderPool::begin_transaction(SnapshotRequest request, Callback<LocalTransa
 }
 
 LocalTransactionOrError ReaderPool::open_transaction(SnapshotRequest request, BlockPermit permit) {
-  const SnapshotUse use = request.use;
-  const size_t reserved_count = use == SnapshotUse::kBlock ? 0 : kReservedTransactionCount;
-  std::unique_ptr<sql::Executor> executor;
-  {
-    const std::lock_guard lock(mutex_);
-    if (open_transaction_count_ >= limits::kMaxOpenTransactionCount + reserved_count) {
-      return Error{
-          sqlstate::kBusy,
-          fmt::format("this node has its limit of {} transactions open", limits::kMaxOpenTransactionCount),
-          "retry_after_ms=100"};
-    }
-    ++open_transaction_count_;
-    if (!idle_executors_.empty()) {
-      executor = std::move(idle_executors_.back());
-      idle_executors_.pop_back();
-    }
+  const size_t reserved_count = request.use == SnapshotUse::kBlock ? 0 : kReservedTransactionCount;
+  absl::Cleanup undo_count = [this] { --open_transaction_count_; };
+  if (++open_transaction_count_ > limits::kMaxOpenTransactionCount + reserved_count) {
+    return Error{
+        sqlstate::kBusy,
+        fmt::format("this node has its limit of {} transactions open", limits::kMaxOpenTransactionCount),
+        "retry_after_ms=100"};
   }
-  if (!executor) executor = std::make_unique<sql::Executor>();
   try {
-    auto transaction =
-        std::make_unique<Transaction>(*this, use, std::move(executor), replica_.open_committed_snapshot());
+    auto transaction = std::make_unique<Transaction>(*this, request, replica_.open_committed_snapshot());
+    std::move(undo_count).Cancel();
     transaction->block_permit = std::move(permit);
     transaction->raise_key_index(request.key_index);
     transaction->set_interrupt(std::move(request.interrupt));
     return transaction;
   } catch (const SqlException& exception) {
-    return_executor(std::make_unique<sql::Executor>());
     return exception.get_error();
   }
+}
+
+// Prefers one that this thread has used, among the last to be returned.
+std::unique_ptr<sql::Executor> ReaderPool::take_executor() {
+  std::unique_lock lock(mutex_);
+  if (idle_executors_.empty()) {
+    lock.unlock();
+    return std::make_unique<sql::Executor>();
+  }
+  auto recent = idle_executors_ | std::views::reverse | std::views::take(kRecentExecutorCount);
+  if (const auto own = std::ranges::find(recent, std::this_thread::get_id(), &IdleExecutor::last_thread_id);
+      own != recent.end())
+    std::swap(*own, idle_executors_.back());
+  std::unique_ptr<sql::Executor> executor = std::move(idle_executors_.back().executor);
+  idle_executors_.pop_back();
+  return executor;
 }
 
 // The connections of a surge of blocks stay until it has passed.
@@ -398,16 +448,14 @@ void ReaderPool::remove_surplus_executor() {
   std::unique_ptr<sql::Executor> executor;  // It is destroyed outside the lock.
   const std::lock_guard lock(mutex_);
   if (idle_executors_.size() <= get_max_idle_executor_count()) return;
-  executor = std::move(idle_executors_.front());
+  executor = std::move(idle_executors_.front().executor);
   idle_executors_.erase(idle_executors_.begin());
 }
 
 void ReaderPool::return_executor(std::unique_ptr<sql::Executor> executor) {
   const std::lock_guard lock(mutex_);
-  --open_transaction_count_;
-  if (idle_executors_.size() < get_max_idle_executor_count() && !is_memory_exhausted()) {
-    idle_executors_.push_back(std::move(executor));
-  }
+  if (idle_executors_.size() < get_max_idle_executor_count() && !is_memory_exhausted())
+    idle_executors_.push_back({std::move(executor), std::this_thread::get_id()});
 }
 
 }  // namespace quorate::node

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <thread>
 
 #include "execution/replica.h"
 #include "execution/worker_pool.h"
@@ -33,8 +34,14 @@ class ReaderPool final : public TaskQueue {
   };
   using BlockPermit = std::unique_ptr<BlockPermits, ReleasePermit>;
 
+  struct IdleExecutor {
+    std::unique_ptr<sql::Executor> executor;
+    std::thread::id last_thread_id;
+  };
+
   bool run_task();
   LocalTransactionOrError open_transaction(SnapshotRequest request, BlockPermit permit);
+  std::unique_ptr<sql::Executor> take_executor();
   void return_executor(std::unique_ptr<sql::Executor> executor);
   size_t get_max_idle_executor_count() const;
   void remove_surplus_executor();
@@ -49,8 +56,8 @@ class ReaderPool final : public TaskQueue {
   AdaptiveMutex mutex_;
   std::deque<Callback<>> tasks_;
   std::atomic<size_t> task_count_ = 0;
-  std::vector<std::unique_ptr<sql::Executor>> idle_executors_;
-  size_t open_transaction_count_ = 0;
+  std::vector<IdleExecutor> idle_executors_;
+  std::atomic<size_t> open_transaction_count_ = 0;
 
   PermitQueue slow_reads_;
   PermitQueue slow_block_statements_;

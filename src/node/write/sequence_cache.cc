@@ -36,8 +36,9 @@ int64_t get_max_block_size(bool is_small, int64_t drawn_count) {
 
 }  // namespace
 
-int64_t SequenceCache::draw_value(std::string_view name, const std::optional<KeyOrder>& order, TimePoint now,
-                                  absl::FunctionRef<void()> check_interrupt) {
+SequenceCache::DrawnValue SequenceCache::draw_value(std::string_view name,
+                                                    const std::optional<KeyOrder>& order, TimePoint now,
+                                                    absl::FunctionRef<void()> check_interrupt) {
   std::unique_lock lock(mutex_);
   auto found = sequences_.find(name);
   if (found == sequences_.end()) found = sequences_.emplace(name, Sequence{}).first;
@@ -78,12 +79,14 @@ int64_t SequenceCache::draw_value(std::string_view name, const std::optional<Key
   }
   const bool must_replace = sequence.ranges.size() == 1 && is_superseded(sequence, *range, order) &&
                             now - range->reserved_at > kConcurrencyWindow / 2;
+  const Index key_index =
+      !order || is_superseded(sequence, *range, order) ? range->index : order->snapshot_index;
   const int64_t value = take_value(sequence, range);
   // After a replacement, a sole block's further values would probably be superseded too.
   const bool may_prefetch = !sequence.is_last_range_replacement || is_concurrent(sequence, now);
   if (may_prefetch && (must_replace || sequence.available_count < sequence.block_size / 4))
     reserve_range(name, sequence, must_replace, now, lock);
-  return value;
+  return {value, key_index};
 }
 
 bool SequenceCache::is_concurrent(const Sequence& sequence, TimePoint now) {

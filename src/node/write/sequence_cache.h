@@ -35,10 +35,15 @@ class SequenceCache {
     TimePoint opened_at;           // Identifies the transaction.
   };
 
+  struct DrawnValue {
+    int64_t value = 0;
+    Index key_index;  // With a KeyOrder: it exceeds all keys that were committed up to this index.
+  };
+
   // Blocks while a reservation commits. Throws SqlException if it fails. `check_interrupt` is called
   // regularly during the wait, and may throw. Without `order`, any unused value will do.
-  int64_t draw_value(std::string_view name, const std::optional<KeyOrder>& order, TimePoint now,
-                     absl::FunctionRef<void()> check_interrupt);
+  DrawnValue draw_value(std::string_view name, const std::optional<KeyOrder>& order, TimePoint now,
+                        absl::FunctionRef<void()> check_interrupt);
   // See Environment::discard_cached_values.
   sql::SequenceRange discard_values(std::string_view name);
 

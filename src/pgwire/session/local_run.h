@@ -13,6 +13,7 @@ struct LockingStatement {
   bool locks_changed_rows = false;
   bool lists_changed_rows = false;         // For a later statement that reads them back.
   std::vector<sql::Lock> read_back_locks;  // Of such rows. They are implicit.
+  bool is_contended = false;               // `read_back_locks` are from ContendedRows instead.
   bool is_read = false;
   bool reads_activity = false;
   std::chrono::milliseconds timeout{0};  // lock_timeout

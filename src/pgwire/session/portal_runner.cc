@@ -80,7 +80,7 @@ bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
   if (can_outlast_rollback_to(parsed.kind) && transaction_.can_resume_after_deferred_error()) return true;
   if (releases_session_locks(parsed) && transaction_.has_deferred_locks()) return true;
   return is_cluster_function(parsed) || parsed.kind == StatementKind::kDeclare ||
-         parsed.kind == StatementKind::kRollback ||
+         parsed.kind == StatementKind::kLockTable || parsed.kind == StatementKind::kRollback ||
          (parsed.kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed);
 }
 
@@ -98,6 +98,9 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
   } else if (kind == StatementKind::kDeclare) {
     co_await declare_cursor(*portal);
+  } else if (kind == StatementKind::kLockTable) {
+    co_await transaction_.check_locked_tables(prepared.parsed);
+    statement_index = run_session_statement(*portal);
   } else if (is_cluster_function(prepared.parsed)) {
     if (transaction_.is_open()) {
       throw SqlException(sqlstate::kActiveSqlTransaction,

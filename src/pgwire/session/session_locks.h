@@ -50,8 +50,8 @@ class SessionLocks {
   std::vector<sql::Lock> drop_session_locks();
   void release(std::vector<sql::Lock> locks);
 
-  // For the write that commits the transaction. Returns null if the connection has no lock.
-  std::shared_ptr<const node::LockFence> make_commit_fence();
+  // For the write that commits the transaction. Returns null if it needs none.
+  std::shared_ptr<const node::LockFence> make_commit_fence(std::span<const sql::Lock> rewritten_rows);
   // `is_fence_applied` says that the write has reached the log, so the master has released the locks.
   void end_transaction(bool is_fence_applied);
 

@@ -1,6 +1,7 @@
 #include "pgwire/session/transaction.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 
 #include "base/memory/memory_pool.h"
 #include "execution/interrupt_errors.h"
@@ -18,6 +19,14 @@ constexpr std::string_view kCursorSavepointName = "quorate_cursor";
 bool is_schema_change(StatementKind kind) {
   return kind == StatementKind::kDdl || kind == StatementKind::kCreateProcedure ||
          kind == StatementKind::kDropProcedure;
+}
+
+// For ContendedRows. `statements` has a pure read.
+uint64_t hash_first_query(std::span<const sql::Statement> statements) {
+  const auto is_savepoint = [](const sql::Statement& statement) {
+    return absl::StartsWithIgnoreCase(statement.text, "SAVEPOINT");
+  };
+  return ContendedRows::hash_statement(*std::ranges::find_if_not(statements, is_savepoint));
 }
 
 }  // namespace
@@ -99,6 +108,7 @@ void Transaction::begin_block() {
   if (state_.status == TransactionStatus::kIdle && !state_.deferred.empty()) {
     state_.begin_index = state_.executed.size() + state_.deferred.size();
   }
+  if (!state_.block_time_us) state_.block_time_us = get_wall_time_us();
   state_.status = TransactionStatus::kInBlock;
 }
 
@@ -238,6 +248,7 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
     context_.portals.remove_newer(savepoints.back().bind_count);
     context_.settings.restore_state(savepoints.back().settings);
     context_.locks.release(context_.locks.drop_transaction_locks(savepoints.back().lock_count));
+    state_.key_locks.clear();
     state_.status = TransactionStatus::kInBlock;
     if (state_.has_ddl) ++context_.ddl_count;
   }
@@ -445,6 +456,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
   // The first query replaces a snapshot that has run only savepoint statements.
   const bool has_queries = !state_.deferred_settings.is_empty;
   request.is_linearizable &= has_queries;
+  request.block_time_us = state_.block_time_us;
   request.use = state_.is_commit_requested ? node::SnapshotUse::kLookup : node::SnapshotUse::kBlock;
   LocalRunResult result;
   try {
@@ -466,7 +478,11 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     }
     const bool only_acquires_locks = run.only_acquires_locks;
     if (run.locking.empty()) {
-      result = co_await run_attempt(std::move(run), std::move(request));
+      result = co_await run_attempt(std::move(run), request);
+      if (take_key_draws() && !result.command.error) {
+        const LocalRunResult earlier;
+        result = co_await order_keys(std::move(result), std::move(request), earlier);
+      }
     } else {
       result = co_await run_with_locks(std::move(run), std::move(request));
     }
@@ -588,10 +604,14 @@ Task<> Transaction::commit_and_wait() {
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();
       if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
+      std::vector<sql::Lock> rewritten_rows = list_rewritten_rows();
+      const std::optional<uint64_t> statement_hash =
+          rewritten_rows.empty() ? state_.contended_hash : std::optional(hash_first_query(state_.executed));
       node::WriteRequest request = take_write_request();
-      request.lock_fence = context_.locks.make_commit_fence();
+      request.lock_fence = context_.locks.make_commit_fence(rewritten_rows);
       const size_t statement_count = request.command.statements.size();
       node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
+      record_contention(statement_hash, std::move(rewritten_rows), written.result.error);
       state_.is_lock_fence_applied = written.commit_index != Index();
       has_all_results = written.result.statements.size() == statement_count;
       co_await context_.pipeline.wait_until_empty();
@@ -601,6 +621,8 @@ Task<> Transaction::commit_and_wait() {
       Outcome outcome{std::move(written.result), 0, is_committed};
       skip_begin_after_failure(outcome);
       context_.pipeline.resolve_open_reply(std::move(outcome), written.commit_index);
+    } else {
+      record_contention(state_.contended_hash, {}, std::nullopt);
     }
   } catch (const SqlException& exception) {
     has_failed_before_commit_ = state_.status != TransactionStatus::kIdle && !has_all_results &&
@@ -627,7 +649,8 @@ Task<> Transaction::handle_sync() {
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
   const bool can_pipeline = !state_.has_ddl && !state_.is_cancelled &&
                             !context_.settings.has_session_changes() && !has_request_id_after_setval() &&
-                            !context_.locks.has_locks() && !has_deferred_locks();
+                            !context_.locks.has_locks() && !has_deferred_locks() &&
+                            (context_.is_pipelining || list_rewritten_rows().empty());
   if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || is_interactive()))) {
     check_request_id_is_used();
     return commit_and_wait();
@@ -664,6 +687,7 @@ Task<sql::StatementDescription> Transaction::describe_statement(const PreparedSt
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.use = node::SnapshotUse::kBlock;
+  request.block_time_us = state_.block_time_us;
   request.key_index =
       std::max(context_.client.get_key_index(), context_.settings.get_values().min_commit_index);
   if (!state_.local) state_.is_snapshot_linearizable = request.is_linearizable;

@@ -75,6 +75,8 @@ class Transaction {
 
   // Describes `statement` with the transaction's own schema changes.
   Task<sql::StatementDescription> describe_statement(const PreparedStatement& statement);
+  // Runs LOCK TABLE in ACCESS SHARE mode, which a snapshot makes unnecessary.
+  Task<> check_locked_tables(const sql::ParsedStatement& parsed);
 
  private:
   struct Savepoint {
@@ -119,6 +121,10 @@ class Transaction {
     std::vector<LockingStatement> deferred_locking;
     std::vector<sql::Lock> updated_rows;  // Whose new values depend on the old, and have not been read back.
     bool has_read_back = false;
+    std::optional<node::KeyDraws> key_draws;  // Of the last attempt.
+    sql::LockSet key_locks;                   // Those that take_key_locks has returned.
+    std::optional<uint64_t> contended_hash;   // Of the first statement, if it has locked ContendedRows.
+    std::optional<int64_t> block_time_us;
     std::map<size_t, std::shared_ptr<Portal>> deferred_cursors;  // By the index of their query in `deferred`.
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
@@ -165,7 +171,17 @@ class Transaction {
   void list_updated_rows(const sql::LockProbe& probe);
   Task<LocalRunResult> run_with_locks(LocalRun run, node::SnapshotRequest request);
   Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking,
-                                             node::SnapshotRequest request, const LocalRunResult& earlier);
+                                             node::SnapshotRequest request, const LocalRunResult& earlier,
+                                             std::optional<LocalRunResult> first_result = std::nullopt);
+  // Takes the draws of the last attempt, and returns whether they need locks that the block has not asked
+  // for.
+  bool take_key_draws();
+  std::vector<sql::Lock> take_key_locks();
+  Task<LocalRunResult> order_keys(LocalRunResult result, node::SnapshotRequest request,
+                                  const LocalRunResult& earlier);
+  std::vector<sql::Lock> list_rewritten_rows() const;
+  void record_contention(std::optional<uint64_t> statement_hash, std::vector<sql::Lock> rows,
+                         const std::optional<Error>& error);
   Task<LocalRunResult> repeat_statement(const LocalRun& run, const LockingStatement& locking,
                                         node::SnapshotRequest request, const LocalRunResult& previous,
                                         const LocalRunResult& earlier);

@@ -15,9 +15,6 @@ using sql::StatementKind;
 constexpr size_t kExtraCandidateCount = 32;
 constexpr size_t kMaxCandidateDoublingCount = 9;
 
-// A block keeps no more of them.
-constexpr size_t kMaxUpdatedRowCount = 64;
-
 // `word` is in lower case.
 bool contains_word(std::string_view text, std::string_view word) {
   return !std::ranges::search(text, word, {}, absl::ascii_tolower).empty();
@@ -61,7 +58,16 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
                            .is_read = is_read,
                            .reads_activity = parsed.reads_activity && is_read && !is_explicit,
                            .timeout = context_.settings.get_values().lock_timeout};
-  if (is_writable_block && !locking.reads_activity) choose_implicit_locks(statement.text, parsed, locking);
+  if (is_writable_block && !locking.reads_activity) {
+    choose_implicit_locks(statement.text, parsed, locking);
+    ContendedRows& contended = *context_.resources.contended_rows;
+    if (!state_.has_used_snapshot && state_.deferred_settings.is_empty && contended.has_rows(Clock::now())) {
+      const uint64_t statement_hash = ContendedRows::hash_statement(statement);
+      locking.read_back_locks = contended.list_rows(statement_hash, Clock::now());
+      locking.is_contended = !locking.read_back_locks.empty();
+      if (locking.is_contended) state_.contended_hash = statement_hash;
+    }
+  }
   if (is_explicit || locking.locks_changed_rows || locking.lists_changed_rows ||
       !locking.read_back_locks.empty() || locking.reads_activity ||
       (is_writable_block && parsed.kind == StatementKind::kCall))
@@ -94,8 +100,84 @@ void Transaction::choose_implicit_locks(std::string_view text, const sql::Parsed
 
 void Transaction::list_updated_rows(const sql::LockProbe& probe) {
   for (const sql::LockProbe::Call& call : probe.get_calls()) {
-    if (call.wait == sql::LockWait::kImplicit && state_.updated_rows.size() < kMaxUpdatedRowCount)
+    if (call.wait == sql::LockWait::kImplicit && state_.updated_rows.size() < sql::kMaxImplicitLockCount)
       state_.updated_rows.push_back(call.lock);
+  }
+}
+
+bool Transaction::take_key_draws() {
+  state_.key_draws = state_.local ? state_.local->take_key_draws() : std::nullopt;
+  if (!state_.key_draws || state_.key_draws->updated_row_count == 0) return false;
+  const auto rows = state_.local->get_updated_rows().first(state_.key_draws->updated_row_count);
+  // The connection's next such block locks at its first query, which saves a round trip and a key.
+  read_back_table_ = rows.front().key.table;
+  state_.has_read_back = true;
+  return std::ranges::any_of(rows, [&](const sql::Lock& row) { return !state_.key_locks.contains(row); });
+}
+
+// In PostgreSQL the blocks that update one row draw their later keys in the order of their commits.
+std::vector<sql::Lock> Transaction::take_key_locks() {
+  std::vector<sql::Lock> locks;
+  if (!state_.key_draws || !state_.local) return locks;
+  const size_t row_count = std::exchange(state_.key_draws->updated_row_count, 0);
+  std::ranges::copy_if(state_.local->get_updated_rows().first(row_count), std::back_inserter(locks),
+                       [&](const sql::Lock& row) { return state_.key_locks.insert(row).second; });
+  return locks;
+}
+
+// For a run without a probe, after take_key_draws has returned true.
+Task<LocalRunResult> Transaction::order_keys(LocalRunResult result, node::SnapshotRequest request,
+                                             const LocalRunResult& earlier) {
+  std::vector<std::pair<size_t, Error>> cursor_errors = std::move(result.cursor_errors);
+  LocalRun run{.user = context_.user, .statements = result.executed_statements};
+  LockingStatement locking{.timeout = context_.settings.get_values().lock_timeout};
+  result = co_await run_locking_statement(std::move(run), std::move(locking), std::move(request), earlier,
+                                          std::move(result));
+  result.cursor_errors = std::move(cursor_errors);
+  co_return result;
+}
+
+// The rows that the block has updated, in tables that its queries name.
+std::vector<sql::Lock> Transaction::list_rewritten_rows() const {
+  std::vector<sql::Lock> rows;
+  if (!state_.local) return rows;
+  std::string_view last_table;
+  bool is_table_queried = false;
+  for (const sql::Lock& row : state_.local->get_updated_rows()) {
+    if (const std::string_view table = row.key.table; std::exchange(last_table, table) != table) {
+      is_table_queried = std::ranges::any_of(state_.executed, [&](const sql::Statement& statement) {
+        return statement.expectation && statement.expectation->is_pure_read &&
+               contains_word(statement.text, table.substr(table.find('.') + 1));
+      });
+    }
+    if (is_table_queried) rows.push_back(row);
+  }
+  return rows;
+}
+
+void Transaction::record_contention(std::optional<uint64_t> statement_hash, std::vector<sql::Lock> rows,
+                                    const std::optional<Error>& error) {
+  ContendedRows& contended = *context_.resources.contended_rows;
+  if (!error && state_.contended_hash) {
+    contended.record_commit(*state_.contended_hash, rows, Clock::now());
+  } else if (error && error->sqlstate == sqlstate::kSerializationFailure && !rows.empty()) {
+    contended.record_conflict(*statement_hash, std::move(rows), Clock::now());
+  }
+}
+
+Task<> Transaction::check_locked_tables(const sql::ParsedStatement& parsed) {
+  if (!is_open() && !context_.is_in_compound_query)
+    throw SqlException(sqlstate::kNoActiveSqlTransaction,
+                       "LOCK TABLE can only be used in transaction blocks");
+  for (const std::string_view text : sql::split_statements(std::get<sql::NameDetails>(parsed.details).name)) {
+    const PreparedStatement query{.text = std::string(text)};
+    try {
+      co_await describe_statement(query);
+    } catch (const SqlException& exception) {
+      Error error = exception.get_error();
+      error.position = 0;
+      throw SqlException(std::move(error));
+    }
   }
 }
 
@@ -118,7 +200,7 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
           locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
       single.is_unrepeatable = entry != nullptr && entry->reads_activity;
       if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows &&
-          !entry->is_explicit) {
+          !entry->is_explicit && !entry->is_contended) {
         const std::shared_ptr<sql::LockProbe> probe = single.lock_probe =
             context_.locks.make_probe({.locks_changed_rows = true});
         part = co_await run_attempt(std::move(single), request);
@@ -129,6 +211,8 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
         if (std::ranges::binary_search(run.cursor_indexes, index)) single.cursor_indexes = {0};
         part = co_await run_attempt(std::move(single), request);
       }
+      if (take_key_draws() && !part.command.error)
+        part = co_await order_keys(std::move(part), request, total);
       total.commit_index = part.commit_index;
       total.sequence_updates = std::move(part.sequence_updates);
       total.has_attempted_write = part.has_attempted_write;
@@ -146,22 +230,26 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
   co_return total;
 }
 
-// `earlier` holds the statements of the same round trip that precede the one of `run`.
+// `earlier` holds the statements of the same round trip that precede the one of `run`. With `first_result`,
+// the first attempt has been made, without a probe, and its key draws have been taken.
 Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingStatement locking,
                                                         node::SnapshotRequest request,
-                                                        const LocalRunResult& earlier) {
+                                                        const LocalRunResult& earlier,
+                                                        std::optional<LocalRunResult> first_result) {
   SessionLocks& locks = context_.locks;
   const bool is_first = !state_.has_used_snapshot;
   // A first statement finds its locks on whatever this node has, and then awaits them and its read index
   // together.
-  bool needs_read_index =
-      is_first && request.is_linearizable && (locking.is_explicit || locking.locks_changed_rows);
+  bool needs_read_index = is_first && request.is_linearizable &&
+                          (locking.is_explicit || locking.locks_changed_rows || locking.is_contended);
   const node::SnapshotRequest barrier = request;
   request.is_linearizable &= !needs_read_index;
+  std::vector<sql::Lock> key_locks;
   const auto make_probe = [&](bool skips_unknown_rows = false) {
     std::shared_ptr<sql::LockProbe> probe = locks.make_probe(
         {.locks_changed_rows = locking.locks_changed_rows, .skips_unknown_rows = skips_unknown_rows});
-    for (const sql::Lock& lock : locking.read_back_locks) probe->lock_changed_row(lock);
+    for (const sql::Lock& lock : locking.read_back_locks) probe->add_implicit_lock(lock);
+    for (const sql::Lock& lock : key_locks) probe->add_implicit_lock(lock);
     return probe;
   };
   run.lock_probe = make_probe();
@@ -170,29 +258,39 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
     locks.release_statement_locks(has_failed);
     if (has_failed) state_.has_used_snapshot = !is_first;  // Its snapshot may be older than a query needs.
   };
-  LocalRunResult result = co_await run_attempt(run, request);
+  if (!first_result) {
+    first_result = co_await run_attempt(run, request);
+    take_key_draws();
+  }
+  LocalRunResult result = std::move(*first_result);
   request.is_linearizable = false;
 
+  bool has_failed_try = false;
   for (size_t round = 0;; ++round) {
     locks.check_lease();
+    for (sql::Lock& lock : take_key_locks())
+      run.lock_probe->add_implicit_lock(key_locks.emplace_back(std::move(lock)));
     std::optional<node::AcquireLocks> missing = locks.find_missing_locks(*run.lock_probe);
     if (!missing && !needs_read_index) break;
     const size_t skip_call_count = run.lock_probe->count_calls(sql::LockWait::kSkip);
     const bool skips_rows = missing && missing->wait == sql::LockWait::kSkip;
-    bool must_repeat = skips_rows;
-    if (skips_rows) {
+    const bool tries_keys = missing && missing->wait == sql::LockWait::kTry;
+    bool must_repeat = skips_rows || (tries_keys && has_failed_try);
+    // One request for each refused candidate would take as many round trips.
+    if (must_repeat) {
       const auto row_count = static_cast<uint32_t>(missing->locks.size() / missing->group_size);
       const size_t extra_count = kExtraCandidateCount << std::min(round, kMaxCandidateDoublingCount);
       run.lock_probe = locks.make_probe({.candidate_count = row_count + extra_count});
       result = co_await repeat_statement(run, locking, request, result, earlier);
       std::optional<node::AcquireLocks> candidates = locks.find_missing_locks(*run.lock_probe);
-      if (candidates && candidates->wait == sql::LockWait::kSkip) missing = std::move(candidates);
+      if (candidates && candidates->wait == missing->wait) missing = std::move(candidates);
       missing->group_count = row_count;
       missing->snapshot_index = state_.snapshot_index;
     }
     const bool is_optional = !missing || missing->wait == sql::LockWait::kImplicit;
     if (missing) {
       missing->timeout_ms = locking.timeout.count();
+      missing->is_contended = locking.is_contended && is_optional;
       locks.start_acquisition(std::move(*missing), request.interrupt);
       // A queue of first statements holds no snapshots. But with a new one in each round, a statement could
       // meet new rows for ever.
@@ -206,6 +304,8 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
       const SessionLocks::Acquisition acquisition = co_await locks.finish_acquisition();
       request.min_commit_index = std::max(request.min_commit_index, acquisition.release_index);
       must_repeat |= !acquisition.has_all_locks && !is_optional;
+      must_repeat |= state_.key_draws && acquisition.release_index > state_.key_draws->key_index;
+      has_failed_try |= tries_keys && !acquisition.has_all_locks;
     }
     if (!must_repeat && state_.local && request.min_commit_index <= state_.snapshot_index) continue;
     // The first round's candidates may be stale. Rows that arrive after that are concurrent, and may be
@@ -260,9 +360,11 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
   }
   // With other random values or another time, it could select other rows each time.
   LocalRun repetition = run;
-  if (!previous.executed_statements.empty())
-    repetition.statements[0].expectation = previous.executed_statements[0].expectation;
-  co_return co_await run_on_snapshot(std::move(repetition), std::move(request));
+  for (size_t index = 0; index < previous.executed_statements.size(); ++index)
+    repetition.statements[index].expectation = previous.executed_statements[index].expectation;
+  LocalRunResult result = co_await run_on_snapshot(std::move(repetition), std::move(request));
+  take_key_draws();
+  co_return result;
 }
 
 // The master runs the deferred statements and returns their results, as for any command. So they get no

@@ -44,13 +44,16 @@ std::optional<bool> find_answer(Inputs& inputs, std::span<const Lock> locks,
   return answer;
 }
 
-// The arguments are a LockWait, and for each table of the row its name, a LockMode and a hash_row_key.
+// The arguments are a LockWait, and for each table of the row its name, its OID, a LockMode and a
+// hash_row_key.
 Value lock_row(Inputs& inputs, std::span<Value> arguments) {
   const auto wait = static_cast<LockWait>(std::get<int64_t>(arguments[0]));
   std::vector<Lock> locks;
-  for (size_t index = 1; index + 2 < arguments.size(); index += 3) {
-    locks.push_back({{LockKind::kRow, get_text(arguments[index]), std::get<int64_t>(arguments[index + 2])},
-                     static_cast<LockMode>(std::get<int64_t>(arguments[index + 1]))});
+  for (size_t index = 1; index + 3 < arguments.size(); index += 4) {
+    locks.push_back({{.table = get_text(arguments[index]),
+                      .value = std::get<int64_t>(arguments[index + 3]),
+                      .table_oid = std::get<int64_t>(arguments[index + 1])},
+                     static_cast<LockMode>(std::get<int64_t>(arguments[index + 2]))});
   }
   const auto ask = [&](LockProbe& probe) { return probe.lock_row(locks, wait); };
   // A replay also skips the rows that have appeared since, as if they were locked. So they are no conflict.
@@ -111,7 +114,8 @@ Value unlock_all(Inputs& inputs) {
 }  // namespace
 
 int64_t hash_row_key(std::span<const Value> key) {
-  Hasher hasher;
+  thread_local Hasher hasher;
+  hasher.clear();
   for (const Value& value : key) hasher.add_values(value);
   return std::bit_cast<std::array<int64_t, 2>>(hasher.take_digest())[0];
 }

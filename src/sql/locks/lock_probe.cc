@@ -6,12 +6,6 @@
 #include "base/sqlstate.h"
 
 namespace quorate::sql {
-namespace {
-
-// A statement that changes more rows is no update of a hot row, and takes no implicit lock.
-constexpr size_t kMaxImplicitLockCount = 64;
-
-}  // namespace
 
 HeldLocks::const_iterator find_held_lock(const HeldLocks& held, Lock lock) {
   auto found = held.find(lock);
@@ -46,6 +40,11 @@ bool LockProbe::lock_row(std::span<const Lock> locks, LockWait wait) {
 
 bool LockProbe::lock_advisory(Action action, const Lock& lock, LockWait wait) {
   if (wait == LockWait::kTry && options_.refused->contains(lock)) return false;
+  if (wait == LockWait::kTry && listed_candidate_count_ < options_.candidate_count && !is_known(lock)) {
+    ++listed_candidate_count_;
+    add_call({action, lock, wait});
+    return false;
+  }
   if (action == Action::kLockForSession) ++get_session_count(lock);
   add_call({action, lock, wait});
   return true;
@@ -66,8 +65,7 @@ void LockProbe::unlock_all() {
 }
 
 void LockProbe::lock_changed_row(Lock lock) {
-  if (++changed_row_count_ <= kMaxImplicitLockCount)
-    return add_call({.lock = std::move(lock), .wait = LockWait::kImplicit});
+  if (++changed_row_count_ <= kMaxImplicitLockCount) return add_implicit_lock(std::move(lock));
   options_.locks_changed_rows = false;
   std::erase_if(calls_, [](const Call& call) { return call.wait == LockWait::kImplicit; });
 }

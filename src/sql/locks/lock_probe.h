@@ -12,6 +12,9 @@
 
 namespace quorate::sql {
 
+// A statement that changes more rows is no update of a hot row, and takes no implicit lock.
+inline constexpr size_t kMaxImplicitLockCount = 64;
+
 // Why a connection holds a lock. With no reason, the running statement has acquired it.
 struct LockHold {
   uint32_t session_count = 0;  // Of the calls of pg_advisory_lock that have had no pg_advisory_unlock.
@@ -44,7 +47,8 @@ class LockProbe {
     std::shared_ptr<const HeldLocks> held;
     std::shared_ptr<const LockSet> refused;  // Since the statement began.
     bool locks_changed_rows = false;
-    // If it is not 0, the execution only lists this many unknown rows of SKIP LOCKED, by skipping them.
+    // If it is not 0, the execution only lists this many unknown rows of SKIP LOCKED, by skipping them, or
+    // keys of pg_try_advisory_lock, by returning false.
     size_t candidate_count = 0;
     bool skips_unknown_rows = false;  // SKIP LOCKED returns only rows that are held.
   };
@@ -60,6 +64,7 @@ class LockProbe {
 
   bool locks_changed_rows() const { return options_.locks_changed_rows; }
   void lock_changed_row(Lock lock);
+  void add_implicit_lock(Lock lock) { add_call({.lock = std::move(lock), .wait = LockWait::kImplicit}); }
 
   // In the order of the execution.
   const std::vector<Call>& get_calls() const { return calls_; }

@@ -31,57 +31,57 @@ bool is_write(const ParsedStatement& parsed) {
 }  // namespace
 
 void RetryGuard::reset() {
-  is_enabled_ = true;
-  is_retry_ = false;
-  has_block_request_id_ = false;
-  has_request_id_after_setval_ = false;
-  write_outcomes_.clear();
+  state_.is_enabled = true;
+  state_.is_retry = false;
+  state_.has_block_request_id = false;
+  state_.has_request_id_after_setval = false;
+  state_.write_outcomes.clear();
   context_.undone_write_outcomes.clear();
   roll_back_to({});
 }
 
 void RetryGuard::roll_back_to(const Savepoint& savepoint) {
-  uncovered_writes_.resize(savepoint.uncovered_write_count);
-  read_only_count_ = std::min(read_only_count_, savepoint.uncovered_write_count);
-  has_statement_request_id_ = savepoint.has_statement_request_id;
-  if (!context_.records.has_write(first_request_key_)) first_request_key_.clear();
+  state_.uncovered_writes.resize(savepoint.uncovered_write_count);
+  state_.read_only_count = std::min(state_.read_only_count, savepoint.uncovered_write_count);
+  state_.has_statement_request_id = savepoint.has_statement_request_id;
+  if (!context_.records.has_write(state_.first_request_key)) state_.first_request_key.clear();
 }
 
 void RetryGuard::note_request_id(bool& has_request_id) {
-  has_request_id_after_setval_ |=
-      context_.sequences.has_called_setval && !has_block_request_id_ && !has_statement_request_id_;
+  state_.has_request_id_after_setval |= context_.sequences.has_called_setval &&
+                                        !state_.has_block_request_id && !state_.has_statement_request_id;
   has_request_id = true;
 }
 
 void RetryGuard::begin_statement(const ParsedStatement& parsed, bool has_savepoint) {
-  initial_write_check_count_ = context_.write_check_count;
-  has_savepoint_ = has_savepoint;
-  if (parsed.request_id) note_request_id(has_statement_request_id_);
-  if (is_enabled_ && add_uncovered_write(parsed) && !can_postpone_check()) check_transaction();
+  state_.initial_write_check_count = context_.write_check_count;
+  state_.has_savepoint = has_savepoint;
+  if (parsed.request_id) note_request_id(state_.has_statement_request_id);
+  if (state_.is_enabled && add_uncovered_write(parsed) && !can_postpone_check()) check_transaction();
 }
 
 // Returns false if `parsed` is none.
 bool RetryGuard::add_uncovered_write(const ParsedStatement& parsed) {
   if (!is_write(parsed) || parsed.request_id) return false;
-  uncovered_writes_.push_back(
+  state_.uncovered_writes.push_back(
       parsed.kind == StatementKind::kCall ? std::get<ProcedureDetails>(parsed.details).name : "");
   return true;
 }
 
 void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& statement) {
-  if (!is_enabled_) return;
+  if (!state_.is_enabled) return;
   if (!parsed.request_id) return end_uncovered_statement(parsed, [] { return std::string(); });
   // A new request has written its record.
   if (std::string key = make_key(*parsed.request_id, statement); !context_.records.has_write(key)) {
-    is_retry_ = true;
-  } else if (first_request_key_.empty()) {
-    first_request_key_ = std::move(key);
+    state_.is_retry = true;
+  } else if (state_.first_request_key.empty()) {
+    state_.first_request_key = std::move(key);
   }
   if (!can_postpone_check()) check_transaction();
 }
 
 void RetryGuard::fail_statement(StatementPlan& plan, const Statement& statement, const Error& error) {
-  if (!is_enabled_ || plan.get_parsed().request_id) return;
+  if (!state_.is_enabled || plan.get_parsed().request_id) return;
   end_uncovered_statement(plan.get_parsed(), [&] {
     return make_failure_outcome(statement, runner_.compute_failure_fingerprint(plan, statement), error);
   });
@@ -90,14 +90,14 @@ void RetryGuard::fail_statement(StatementPlan& plan, const Statement& statement,
 void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed,
                                          absl::FunctionRef<std::string()> make_outcome) {
   // A view or an argument of CALL can write although the statement's kind does not show it.
-  if (context_.write_check_count != initial_write_check_count_) {
-    uncovered_writes_.emplace_back();
+  if (context_.write_check_count != state_.initial_write_check_count) {
+    state_.uncovered_writes.emplace_back();
   } else if (!is_write(parsed)) {
     return;
   }
-  if (!has_savepoint_ || !has_statement_request_id_) return check_transaction();
-  const size_t index = write_outcomes_.size();
-  const std::string& outcome = write_outcomes_.emplace_back(make_outcome());
+  if (!state_.has_savepoint || !state_.has_statement_request_id) return check_transaction();
+  const size_t index = state_.write_outcomes.size();
+  const std::string& outcome = state_.write_outcomes.emplace_back(make_outcome());
   const std::vector<std::string>& first_outcomes = context_.undone_write_outcomes;
   if (!can_postpone_check() || index >= first_outcomes.size() ||
       !is_same_outcome(first_outcomes[index], outcome))
@@ -106,25 +106,26 @@ void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed,
 
 // Whether ROLLBACK TO may yet undo the uncovered writes, as in the first attempt. It does not undo setval.
 bool RetryGuard::can_postpone_check() const {
-  return has_savepoint_ && !context_.undone_write_outcomes.empty() && !context_.sequences.has_called_setval &&
-         context_.sequences.changed.empty();
+  return state_.has_savepoint && !context_.undone_write_outcomes.empty() &&
+         !context_.sequences.has_called_setval && context_.sequences.changed.empty();
 }
 
 void RetryGuard::record_undone_writes() {
-  if (write_outcomes_.empty() || first_request_key_.empty()) return;
-  for (const std::string& procedure_name : uncovered_writes_) {
+  if (state_.write_outcomes.empty() || state_.first_request_key.empty()) return;
+  for (const std::string& procedure_name : state_.uncovered_writes) {
     if (procedure_name.empty() || context_.schema.find_procedure(procedure_name) == nullptr ||
         can_write(procedure_name))
       return;
   }
-  context_.records.append_to_record(first_request_key_,
-                                    encode(std::vector(write_outcomes_.begin(), write_outcomes_.end())));
+  context_.records.append_to_record(
+      state_.first_request_key,
+      encode(std::vector(state_.write_outcomes.begin(), state_.write_outcomes.end())));
 }
 
 void RetryGuard::check_transaction() {
-  if (!is_enabled_ || !is_retry_) return;
-  for (; read_only_count_ < uncovered_writes_.size(); ++read_only_count_) {
-    const std::string& procedure_name = uncovered_writes_[read_only_count_];
+  if (!state_.is_enabled || !state_.is_retry) return;
+  for (; state_.read_only_count < state_.uncovered_writes.size(); ++state_.read_only_count) {
+    const std::string& procedure_name = state_.uncovered_writes[state_.read_only_count];
     if (!procedure_name.empty() && !can_write(procedure_name)) continue;
     Error error = make_request_reused_error().get_error();
     error.hint = "The command also has a write without a request ID, which would take effect twice.";
@@ -134,7 +135,7 @@ void RetryGuard::check_transaction() {
 
 bool RetryGuard::would_refuse(std::span<const Statement> remaining_statements, const Error& error,
                               std::vector<Savepoint> savepoints) {
-  if (!is_enabled_ || remaining_statements.empty()) return false;
+  if (!state_.is_enabled || remaining_statements.empty()) return false;
   // A write that ROLLBACK TO undoes is no reason for 22023, unless its own error would make the client take a
   // committed block for a failed one. 40001 does not, since it asks for another retry.
   const std::shared_ptr<StatementPlan> failed_plan = find_plan(remaining_statements.front());
@@ -154,10 +155,10 @@ bool RetryGuard::would_refuse(std::span<const Statement> remaining_statements, c
         rollback_count -= parsed.kind == StatementKind::kRollbackTo ? 1 : 0;
         follow_savepoint_statement(parsed, savepoints);
       }
-      if (parsed.request_id) note_request_id(has_statement_request_id_);
+      if (parsed.request_id) note_request_id(state_.has_statement_request_id);
       add_uncovered_write(parsed);
       if (parsed.request_id && statement.parameters.size() >= parsed.parameter_count)
-        is_retry_ = is_retry_ || has_committed(make_key(*parsed.request_id, statement));
+        state_.is_retry = state_.is_retry || has_committed(make_key(*parsed.request_id, statement));
       if (rollback_count == 0) check_transaction();
     } catch (const SqlException& exception) {
       if (exception.get_error().sqlstate == sqlstate::kRequestIdReused) return true;

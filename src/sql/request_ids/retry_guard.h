@@ -21,13 +21,30 @@ class RetryGuard {
     bool has_statement_request_id = false;
   };
 
+  struct State {
+    bool is_enabled = true;
+    bool is_retry = false;
+    bool has_block_request_id = false;
+    bool has_statement_request_id = false;
+    bool has_request_id_after_setval = false;
+    bool has_savepoint = false;
+    std::string first_request_key;            // Of the first new request that has not been undone, or empty.
+    std::vector<std::string> write_outcomes;  // Of the uncovered writes after a request ID and a savepoint.
+    uint64_t initial_write_check_count = 0;   // At the start of the current statement.
+    // For a CALL, which may only read, the procedure's name. Empty for any other write.
+    std::vector<std::string> uncovered_writes;
+    size_t read_only_count = 0;  // This many leading `uncovered_writes` are known not to write.
+  };
+
   RetryGuard(TransactionContext& context, PlanCache& plans, StatementRunner& runner)
       : context_(context), plans_(plans), runner_(runner) {}
 
   // Starts a transaction.
   void reset();
+  // For a block that moves to another connection.
+  State& get_state() { return state_; }
   // For a transaction that has one statement, or an ID of its own.
-  void disable() { is_enabled_ = false; }
+  void disable() { state_.is_enabled = false; }
 
   // Call these before a statement runs, and after it has succeeded or failed.
   void begin_statement(const ParsedStatement& parsed, bool has_savepoint);
@@ -38,10 +55,10 @@ class RetryGuard {
   void record_undone_writes();
 
   // Call before each statement that followed SET LOCAL quorate.request_id, and before that block's commit.
-  void note_block_request_id() { note_request_id(has_block_request_id_); }
+  void note_block_request_id() { note_request_id(state_.has_block_request_id); }
   // Such a transaction must not commit. If its retry came a statement at a time, setval would take effect
   // before anything showed that it is a retry.
-  bool has_request_id_after_setval() const { return has_request_id_after_setval_; }
+  bool has_request_id_after_setval() const { return state_.has_request_id_after_setval; }
 
   // Whether the transaction would have been refused if `remaining_statements` had run, the first of which has
   // failed with `error`. An uncovered write often fails in a retry, on the rows of the first attempt.
@@ -50,7 +67,7 @@ class RetryGuard {
                     std::vector<Savepoint> savepoints);
 
   Savepoint make_savepoint(std::string name) const {
-    return {std::move(name), uncovered_writes_.size(), has_statement_request_id_};
+    return {std::move(name), state_.uncovered_writes.size(), state_.has_statement_request_id};
   }
   void roll_back_to(const Savepoint& savepoint);
 
@@ -68,18 +85,7 @@ class RetryGuard {
   TransactionContext& context_;
   PlanCache& plans_;
   StatementRunner& runner_;
-  bool is_enabled_ = true;
-  bool is_retry_ = false;
-  bool has_block_request_id_ = false;
-  bool has_statement_request_id_ = false;
-  bool has_request_id_after_setval_ = false;
-  bool has_savepoint_ = false;
-  std::string first_request_key_;            // Of the first new request that has not been undone, or empty.
-  std::vector<std::string> write_outcomes_;  // Of the uncovered writes after a request ID and a savepoint.
-  uint64_t initial_write_check_count_ = 0;   // At the start of the current statement.
-  // For a CALL, which may only read, the procedure's name. Empty for any other write.
-  std::vector<std::string> uncovered_writes_;
-  size_t read_only_count_ = 0;  // This many leading `uncovered_writes_` are known not to write.
+  State state_;
 };
 
 }  // namespace quorate::sql
