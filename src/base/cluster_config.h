@@ -50,6 +50,7 @@ struct ClusterConfig {
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
   size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
+  std::optional<uint64_t> temporary_file_limit_bytes;  // See configure_temporary_files.
   std::optional<std::chrono::seconds> request_id_retention;
   std::chrono::seconds isolated_read_timeout{30};
   std::chrono::seconds layout_copy_delay{600};

@@ -306,10 +306,8 @@ class Simulation {
   void check_reader() {
     if (readers_.empty()) return;
     Reader& reader = readers_.front();
-    if (!reader.snapshot.is_cancelled()) {
-      PageTransaction pages(*store_, std::move(reader.snapshot), Purpose::kLocal, 0);
-      require_equal(use_connection(pages, false, dump_database), reader.expected_dump, "a read");
-    }
+    PageTransaction pages(*store_, std::move(reader.snapshot), Purpose::kLocal, 0);
+    require_equal(use_connection(pages, false, dump_database), reader.expected_dump, "a read");
     readers_.pop_front();
   }
 
@@ -329,7 +327,6 @@ class Simulation {
     }
     const Index index = *std::exchange(begun_checkpoint_index_, std::nullopt);
     abandon_writers([&](Index snapshot_index) { return snapshot_index < index; });
-    while (!readers_.empty() && readers_.front().snapshot.get_index() < index) check_reader();
     store_->write_checkpoint(storage::skip_pacing);
     const SqliteHandle checkpoint = open_checkpoint(file_system_);
     require_equal(run_sql(checkpoint.get(), "PRAGMA integrity_check"), "ok\n", "integrity_check");

@@ -192,7 +192,7 @@ void PageLoader::finish_read(PageNumber number, bool has_succeeded) {
   if (read.steps.front().target.tag != SearchStep::kNoDescent) count_needed_read();
   if (has_succeeded && file_.is_page_intact(number, *read.page.contents)) {
     for (const Step& step : read.steps) descend(step, *read.page.contents, /*was_cached=*/false);
-    cache_.add_loaded_page(std::move(read.page), [&] { return !read.snapshot->is_cancelled(); });
+    cache_.add_loaded_page(std::move(read.page), [&] { return !read.snapshot->is_spilled(); });
   }
   for (const Step& step : read.steps) {
     --step.load->pending_step_count;

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "base/sqlstate.h"
 #include "testing/page_test_support.h"
 #include "testing/simulated_file_system.h"
 
@@ -15,10 +14,7 @@ namespace {
 
 using ::testing::Contains;
 using ::testing::ElementsAre;
-using ::testing::Field;
 using ::testing::Not;
-using ::testing::Property;
-using ::testing::Throws;
 
 constexpr size_t kCacheBytes = 256 * PageCache::kBytesPerVersion;
 
@@ -51,12 +47,6 @@ class PageStoreTest : public ::testing::Test {
     changes.allocated = changes.reserved = {number};
     changes.borrowed_count = 1;
     return changes;
-  }
-
-  void expect_cancelled(const Snapshot& snapshot, PageNumber number) {
-    EXPECT_THAT([&] { read_value(store_, snapshot, number); },
-                Throws<SqlException>(Property(&SqlException::get_error,
-                                              Field(&Error::sqlstate, sqlstate::kSerializationFailure))));
   }
 
   SimulatedFileSystem file_system_{1};
@@ -187,17 +177,6 @@ TEST_F(PageStoreTest, ReportsDiskReadsAndCachesThePage) {
   EXPECT_THAT(calls, ElementsAre(true, false));
 }
 
-TEST_F(PageStoreTest, CheckpointCancelsOlderReader) {
-  const PageNumber page = commit_new_page(10);
-  const Snapshot older = store_.open_committed_snapshot();
-  commit_changes(store_, make_update(page, 20));
-  const Snapshot current = store_.open_committed_snapshot();
-  run_checkpoint(store_);
-
-  expect_cancelled(older, page);
-  EXPECT_EQ(read_value(store_, current, page), 20);
-}
-
 TEST_F(PageStoreTest, CheckpointWaitsForOlderWriter) {
   const PageNumber page = commit_new_page(10);
   std::optional<Snapshot> writer = store_.open_installed_snapshot();
@@ -212,16 +191,6 @@ TEST_F(PageStoreTest, CheckpointWaitsForOlderWriter) {
     return true;
   });
   EXPECT_EQ(wait_count, 10);
-}
-
-TEST_F(PageStoreTest, ReaderThatPinsTooMuchIsCancelled) {
-  commit_changes(store_, allocate_pages(store_, model_, 100, 0));
-  const Snapshot reader = store_.open_committed_snapshot();
-  for (const auto& [number, value] : model_) commit_changes(store_, make_update(number, value + 1));
-  store_.collect_garbage();
-
-  expect_cancelled(reader, model_.begin()->first);
-  EXPECT_EQ(store_.get_dirty_bytes(), 100 * PageCache::kBytesPerVersion);
 }
 
 // Each index writes its predecessor to a hot page and to one of the others, in rotation, so a snapshot's
@@ -252,12 +221,9 @@ TEST_F(PageStoreTest, ConcurrentReadsInstallsDiscardsAndCheckpoints) {
     threads.emplace_back([&, random = std::mt19937_64(seed)]() mutable {
       while (!is_done) {
         const Snapshot snapshot = store_.open_committed_snapshot();
-        try {
-          for (uint64_t count = random() % 30; count > 0; --count)
-            check_snapshot(snapshot, random() % kPageCount);
-        } catch (const SqlException&) {
-          ASSERT_TRUE(snapshot.is_cancelled());
-        }
+        // Some snapshots outlast several checkpoints.
+        for (uint64_t count = random() % (random() % 16 == 0 ? 5000 : 30); count > 0; --count)
+          check_snapshot(snapshot, random() % kPageCount);
       }
     });
   }

@@ -1,6 +1,7 @@
 #include "storage/pages/snapshot.h"
 
 #include <algorithm>
+#include <map>
 
 namespace quorate::storage {
 
@@ -23,9 +24,19 @@ void Shard::remove_pin(Pin& pin) {
 }
 
 void snapshot_detail::PinDeleter::operator()(Pin* pin) const {
-  const std::unique_ptr<Pin> owner(pin);
+  std::unique_ptr<Pin> last_owner;  // It is destroyed outside the lock.
   const std::scoped_lock lock(pin->shard->mutex);
-  if (!pin->is_cancelled) pin->shard->remove_pin(*pin);
+  if (--pin->owner_count != 0) return;
+  last_owner.reset(pin);
+  if (pin->is_linked()) pin->shard->remove_pin(*pin);
+}
+
+Snapshot Snapshot::share() const {
+  const std::scoped_lock lock(pin_->shard->mutex);
+  ++pin_->owner_count;
+  Snapshot snapshot;
+  snapshot.pin_.reset(pin_.get());
+  return snapshot;
 }
 
 SnapshotRegistry::SnapshotRegistry(Index index)
@@ -73,25 +84,41 @@ SnapshotRegistry::Changes SnapshotRegistry::take_changes() {
   return changes;
 }
 
-bool SnapshotRegistry::has_snapshot_before(Index index) {
-  const auto is_before = [&](const Pin& pin) { return pin.key.index < index; };
-  return std::ranges::any_of(shards_, [&](Shard& shard) {
-    const std::scoped_lock lock(shard.mutex);
-    return std::any_of(shard.reported_pins.begin(), shard.reported_pins.end(), is_before) ||
-           std::any_of(shard.unreported_pins.begin(), shard.unreported_pins.end(), is_before);
+bool SnapshotRegistry::has_writer_before(Index index) {
+  bool is_found = false;
+  visit_pins([&](Pin& pin) { is_found |= pin.key.kind == SnapshotKind::kWriter && pin.key.index < index; });
+  return is_found;
+}
+
+// No reader below `index` can open any more, so the second visit finds no new one.
+void SnapshotRegistry::spill_readers(Index index,
+                                     absl::FunctionRef<std::shared_ptr<SpilledSnapshot>(Index)> make_spilled) {
+  const auto is_passed = [&](const Pin& pin) {
+    return pin.key.kind == SnapshotKind::kReader && pin.key.index < index;
+  };
+  std::map<Index, std::shared_ptr<SpilledSnapshot>> snapshots;
+  visit_pins([&](Pin& pin) {
+    if (is_passed(pin)) snapshots.try_emplace(pin.key.index);
+  });
+  for (auto& [snapshot_index, spilled] : snapshots) spilled = make_spilled(snapshot_index);
+  visit_pins([&](Pin& pin) {
+    if (!is_passed(pin)) return;
+    pin.spilled = snapshots.at(pin.key.index);
+    pin.is_spilled = true;
   });
 }
 
-void SnapshotRegistry::cancel_readers(absl::FunctionRef<bool(Index)> should_cancel) {
+void SnapshotRegistry::unpin_spilled_readers() {
+  visit_pins([](Pin& pin) {
+    if (pin.is_spilled) pin.shard->remove_pin(pin);
+  });
+}
+
+void SnapshotRegistry::visit_pins(absl::FunctionRef<void(Pin&)> visitor) {
   for (Shard& shard : shards_) {
     const std::scoped_lock lock(shard.mutex);
     for (auto* pins : {&shard.reported_pins, &shard.unreported_pins}) {
-      for (auto next = pins->begin(); next != pins->end();) {
-        Pin& pin = *next++;
-        if (pin.key.kind != SnapshotKind::kReader || !should_cancel(pin.key.index)) continue;
-        pin.is_cancelled = true;
-        shard.remove_pin(pin);
-      }
+      for (auto next = pins->begin(); next != pins->end();) visitor(*next++);
     }
   }
 }

@@ -15,7 +15,7 @@
 namespace quorate::storage {
 
 enum class SnapshotKind : uint8_t {
-  kReader,      // At the commit index. The only kind that is ever cancelled.
+  kReader,      // At the commit index. No checkpoint waits for it: see snapshot_spill.h.
   kWriter,      // At the installed index.
   kCheckpoint,  // At the commit index.
 };
@@ -27,6 +27,8 @@ struct SnapshotKey {
   auto operator<=>(const SnapshotKey&) const = default;
 };
 
+class SpilledSnapshot;
+
 namespace snapshot_detail {
 struct Shard;
 
@@ -34,8 +36,11 @@ struct Pin : boost::intrusive::list_base_hook<> {
   SnapshotKey key;
   uint64_t schema_version = 0;
   Shard* shard = nullptr;
-  bool is_reported = false;  // Guarded by the shard's mutex.
-  std::atomic<bool> is_cancelled = false;
+  // The shard's mutex guards these two.
+  bool is_reported = false;
+  uint32_t owner_count = 1;
+  std::atomic<bool> is_spilled = false;
+  std::shared_ptr<SpilledSnapshot> spilled;  // Set before `is_spilled`.
 };
 
 struct Shard {
@@ -60,8 +65,13 @@ class Snapshot {
   // Equal for two snapshots only if they see the same schema. Never repeats, even after a discard.
   uint64_t get_schema_version() const { return pin_->schema_version; }
   SnapshotKind get_kind() const { return pin_->key.kind; }
-  // A cancelled snapshot pins nothing, so what it has read is valid only if this is false afterwards.
-  bool is_cancelled() const { return pin_->is_cancelled; }
+  // Whether a checkpoint has passed it. What it has read from the cache or the database file is valid only if
+  // this is false afterwards.
+  bool is_spilled() const { return pin_->is_spilled; }
+  // Requires is_spilled.
+  SpilledSnapshot& get_spilled() const { return *pin_->spilled; }
+  // Returns another owner of the same snapshot.
+  Snapshot share() const;
 
  private:
   friend class SnapshotRegistry;
@@ -75,7 +85,7 @@ class SnapshotRegistry {
  public:
   struct Changes {
     std::vector<SnapshotKey> opened;
-    std::vector<SnapshotKey> closed;  // Or cancelled. Each was in an earlier call's `opened`.
+    std::vector<SnapshotKey> closed;  // Or unpinned. Each was in an earlier call's `opened`.
   };
 
   explicit SnapshotRegistry(Index index);
@@ -91,8 +101,11 @@ class SnapshotRegistry {
   // Reports what changed since the last call, leaving out snapshots that opened and closed in between.
   // An open snapshot that has not been reported is at or above the commit index from before the call.
   Changes take_changes();
-  bool has_snapshot_before(Index index);
-  void cancel_readers(absl::FunctionRef<bool(Index)> should_cancel);
+  bool has_writer_before(Index index);
+  // Marks the pinning readers below `index`, which is committed, as spilled. Calls `make_spilled` once for each
+  // of their indexes, in ascending order.
+  void spill_readers(Index index, absl::FunctionRef<std::shared_ptr<SpilledSnapshot>(Index)> make_spilled);
+  void unpin_spilled_readers();
 
  private:
   struct SchemaChange {
@@ -100,6 +113,8 @@ class SnapshotRegistry {
     uint64_t version = 0;
   };
 
+  // Sees each pin under the lock of its shard, and may remove it.
+  void visit_pins(absl::FunctionRef<void(snapshot_detail::Pin&)> visitor);
   std::vector<std::unique_lock<AdaptiveMutex>> lock_all_shards();
   std::vector<SchemaChange>::iterator find_schema_change(Index index);
 

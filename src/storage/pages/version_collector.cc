@@ -65,7 +65,6 @@ bool VersionCollector::collect_garbage() {
     if (versions.empty()) unpinned_versions_.pop_back();
   }
   release_freed_pages();
-  enforce_reader_limit();
   const bool has_backlog = !unpinned_versions_.empty();
   PageCache::Garbage garbage = std::exchange(garbage_, {});
   lock.unlock();
@@ -134,7 +133,9 @@ void VersionCollector::commit_allocation(InstalledAllocation allocation) {
 
 void VersionCollector::remove_or_retain(SupersededVersion superseded) {
   const auto oldest = open_snapshots_.lower_bound({superseded.version->index, SnapshotKind{}});
-  if (oldest == open_snapshots_.end() || oldest->index >= superseded.end_index) {
+  if (oldest == open_snapshots_.end() || oldest->index >= superseded.end_index ||
+      (oldest->kind == SnapshotKind::kReader && reader_version_count_ >= max_reader_version_count_ &&
+       cache_.is_stored(*superseded.version))) {
     cache_.remove_version(*superseded.version, garbage_);
     return;
   }
@@ -154,14 +155,6 @@ void VersionCollector::release_freed_pages() {
     remaining_count -= count;
     if (freed.empty()) committed_frees_.pop_front();
   }
-}
-
-void VersionCollector::enforce_reader_limit() {
-  if (reader_version_count_ <= max_reader_version_count_) return;
-  const auto largest = std::ranges::max_element(retained_versions_, {}, [](const auto& entry) {
-    return entry.first.kind == SnapshotKind::kReader ? entry.second.size() : 0;
-  });
-  snapshots_.cancel_readers([&](Index index) { return index == largest->first.index; });
 }
 
 }  // namespace quorate::storage

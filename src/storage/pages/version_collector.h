@@ -23,7 +23,7 @@ struct CheckpointDelta {
 // the next checkpoint's delta. Thread-safe; add_changes waits for no more than a queue operation.
 class VersionCollector {
  public:
-  // Readers are cancelled when the versions that only they need exceed `max_reader_bytes`.
+  // Past `max_reader_bytes` of versions that only readers need, it keeps none that the database file has.
   VersionCollector(PageCache& cache, SnapshotRegistry& snapshots, PageAllocator& allocator,
                    size_t max_reader_bytes);
 
@@ -60,7 +60,6 @@ class VersionCollector {
   void commit_allocation(InstalledAllocation allocation);
   void remove_or_retain(SupersededVersion superseded);
   void release_freed_pages();
-  void enforce_reader_limit();
 
   PageCache& cache_;
   SnapshotRegistry& snapshots_;

@@ -1,0 +1,117 @@
+#include "base/temporary_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <atomic>
+
+#include "base/metrics.h"
+#include "base/sqlstate.h"
+#include "base/thread.h"
+
+namespace quorate {
+namespace {
+
+// A lease grows in steps, since each costs a system call.
+constexpr uint64_t kLeaseStepBytes = 256 * kKiB;
+// Closing a file frees its blocks and cached pages, at a few gigabytes a second.
+constexpr uint64_t kMaxBytesClosedInline = 8 * kMiB;
+
+struct Quota {
+  std::filesystem::path directory = std::filesystem::temp_directory_path();
+  std::optional<uint64_t> limit_bytes;
+  std::atomic<uint64_t> used_bytes = 0;
+  prometheus::Gauge& gauge =
+      metrics::get_gauge("quorate_temporary_file_bytes", "Disk space of long reads and large loads");
+
+  uint64_t compute_limit_bytes() const {
+    if (limit_bytes) return *limit_bytes;
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(directory, error);
+    return error ? UINT64_MAX : (space.available + used_bytes) / 2;  // The write then reports the cause.
+  }
+};
+
+Quota& get_quota() {
+  static Quota quota;
+  return quota;
+}
+
+[[noreturn]] void throw_file_error(std::string_view operation, int code) {
+  throw SqlException(code == ENOSPC || code == EDQUOT ? sqlstate::kDiskFull : sqlstate::kIoError,
+                     fmt::format("could not {} a temporary file in {}: {}", operation,
+                                 get_quota().directory.string(), std::generic_category().message(code)));
+}
+
+}  // namespace
+
+void configure_temporary_files(std::filesystem::path directory, std::optional<uint64_t> limit_bytes) {
+  get_quota().directory = std::move(directory);
+  get_quota().limit_bytes = limit_bytes;
+}
+
+bool DiskLease::try_grow(uint64_t total_bytes) {
+  if (total_bytes <= leased_bytes_) return true;
+  Quota& quota = get_quota();
+  const uint64_t added_bytes = std::max(total_bytes - leased_bytes_, kLeaseStepBytes);
+  const uint64_t limit_bytes = quota.compute_limit_bytes();
+  if (quota.used_bytes.fetch_add(added_bytes) + added_bytes > limit_bytes) {
+    quota.used_bytes -= added_bytes;
+    return false;
+  }
+  leased_bytes_ += added_bytes;
+  quota.gauge.Increment(static_cast<double>(added_bytes));
+  return true;
+}
+
+void DiskLease::shrink(uint64_t total_bytes) {
+  if (leased_bytes_ <= total_bytes) return;
+  const uint64_t released_bytes = std::exchange(leased_bytes_, total_bytes) - total_bytes;
+  get_quota().used_bytes -= released_bytes;
+  get_quota().gauge.Decrement(static_cast<double>(released_bytes));
+}
+
+Error make_disk_quota_error() {
+  const Quota& quota = get_quota();
+  return {.sqlstate = sqlstate::kProgramLimitExceeded,
+          .message = fmt::format("this node's temporary files exceed temporary_file_limit ({} MiB{})",
+                                 quota.compute_limit_bytes() / kMiB,
+                                 quota.limit_bytes ? "" : ", half of the free space of their disk")};
+}
+
+TemporaryFile::TemporaryFile() {
+  std::string path = get_quota().directory / "temporary-XXXXXX";
+  const int number = mkostemp(path.data(), O_CLOEXEC);
+  if (number < 0) throw_file_error("create", errno);
+  descriptor_ = Descriptor(number, "mkostemp");
+  unlink(path.c_str());
+}
+
+TemporaryFile::~TemporaryFile() {
+  if (size_ <= kMaxBytesClosedInline) return;
+  start_thread("close_file", [descriptor = std::move(descriptor_)]() mutable { descriptor = {}; }).detach();
+}
+
+void TemporaryFile::write_at(uint64_t offset, std::span<const char> data) {
+  if (!lease_.try_grow(offset + data.size())) throw SqlException(make_disk_quota_error());
+  while (!data.empty()) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(
+        pwrite(descriptor_.get_number(), data.data(), data.size(), static_cast<off_t>(offset)));
+    if (byte_count < 0) throw_file_error("write", errno);
+    offset += byte_count;
+    data = data.subspan(byte_count);
+  }
+  size_ = std::max(size_, offset);
+}
+
+void TemporaryFile::read_at(uint64_t offset, std::span<char> output) const {
+  while (!output.empty()) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(
+        pread(descriptor_.get_number(), output.data(), output.size(), static_cast<off_t>(offset)));
+    if (byte_count <= 0) throw_file_error("read", byte_count == 0 ? EIO : errno);
+    offset += byte_count;
+    output = output.subspan(byte_count);
+  }
+}
+
+}  // namespace quorate
