@@ -49,7 +49,7 @@ struct ClusterConfig {
   std::optional<std::chrono::sys_seconds> formation_deadline;
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
-  size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
+  size_t log_retention_bytes = 4 * kGiB;               // Log kept for followers that fall behind.
   std::optional<uint64_t> temporary_file_limit_bytes;  // See configure_temporary_files.
   std::optional<std::chrono::seconds> request_id_retention;
   std::chrono::seconds isolated_read_timeout{30};

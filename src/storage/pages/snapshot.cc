@@ -91,8 +91,8 @@ bool SnapshotRegistry::has_writer_before(Index index) {
 }
 
 // No reader below `index` can open any more, so the second visit finds no new one.
-void SnapshotRegistry::spill_readers(Index index,
-                                     absl::FunctionRef<std::shared_ptr<SpilledSnapshot>(Index)> make_spilled) {
+void SnapshotRegistry::spill_readers(
+    Index index, absl::FunctionRef<std::shared_ptr<SpilledSnapshot>(Index)> make_spilled) {
   const auto is_passed = [&](const Pin& pin) {
     return pin.key.kind == SnapshotKind::kReader && pin.key.index < index;
   };

@@ -102,8 +102,8 @@ class SnapshotRegistry {
   // An open snapshot that has not been reported is at or above the commit index from before the call.
   Changes take_changes();
   bool has_writer_before(Index index);
-  // Marks the pinning readers below `index`, which is committed, as spilled. Calls `make_spilled` once for each
-  // of their indexes, in ascending order.
+  // Marks the pinning readers below `index`, which is committed, as spilled. Calls `make_spilled` once for
+  // each of their indexes, in ascending order.
   void spill_readers(Index index, absl::FunctionRef<std::shared_ptr<SpilledSnapshot>(Index)> make_spilled);
   void unpin_spilled_readers();
 

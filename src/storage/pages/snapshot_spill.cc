@@ -112,7 +112,8 @@ class SnapshotSpill::Pass {
     absl::InlinedVector<const PageVersion*, 4> newer_versions;  // Than the previous checkpoint. Descending.
     const PageVersion* version =
         spill_.cache_.find_guarded_version(number, changes_.index, PageCache::SearchFrom::kCommitted);
-    for (; version != nullptr && version->index > previous_->metadata.position.index; version = version->older)
+    for (; version != nullptr && version->index > previous_->metadata.position.index;
+         version = version->older)
       newer_versions.push_back(version);
 
     const PageBytes* contents = version != nullptr ? get_annotated_page(version) : nullptr;

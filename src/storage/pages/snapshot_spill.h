@@ -16,7 +16,10 @@ class SpilledSnapshot {
  public:
   SpilledSnapshot(Index snapshot_index, SpilledPages::Ordinal snapshot_ordinal, PageNumber last_page,
                   std::shared_ptr<SpilledPages> spilled_pages)
-      : index(snapshot_index), ordinal(snapshot_ordinal), page_count(last_page), pages(std::move(spilled_pages)) {}
+      : index(snapshot_index),
+        ordinal(snapshot_ordinal),
+        page_count(last_page),
+        pages(std::move(spilled_pages)) {}
 
   // Only the checkpoint's thread calls it, once.
   void cancel(std::string cause);
@@ -42,9 +45,9 @@ class SpilledSnapshot {
   std::deque<std::pair<PageNumber, PageBytes>> interior_pages_;  // The last ones that were read.
 };
 
-// Before a checkpoint overwrites or frees a page that an older reader sees, copies that version to a temporary
-// file. If the copies pass the disk quota or `max_index_bytes`, it cancels readers, oldest first. Only the
-// checkpoint's thread calls the methods that are not const.
+// Before a checkpoint overwrites or frees a page that an older reader sees, copies that version to a
+// temporary file. If the copies pass the disk quota or `max_index_bytes`, it cancels readers, oldest first.
+// Only the checkpoint's thread calls the methods that are not const.
 class SnapshotSpill {
  public:
   struct Changes {
@@ -62,8 +65,8 @@ class SnapshotSpill {
   // Call once the database file holds the checkpoint, and before its pages may be evicted.
   void release_readers();
 
-  // Both calls raise it. While it stays the same, no page changes in the database file that a spilled snapshot
-  // reads there.
+  // Both calls raise it. While it stays the same, no page changes in the database file that a spilled
+  // snapshot reads there.
   uint64_t get_generation() const { return generation_; }
   size_t get_used_bytes() const;
 

@@ -34,7 +34,8 @@ bool SpilledPages::try_read_page(PageNumber number, Ordinal ordinal, PageSpan ou
   file_->read_at(offset, output);
   if (const std::optional<PageTrailer> trailer = verify_page(output); trailer && trailer->number == number)
     return true;
-  throw SqlException(sqlstate::kIoError, fmt::format("page {} of a temporary file fails its checksum", number));
+  throw SqlException(sqlstate::kIoError,
+                     fmt::format("page {} of a temporary file fails its checksum", number));
 }
 
 SpilledPages::Ordinal SpilledPages::get_last_ordinal(PageNumber number) const {

@@ -26,7 +26,8 @@ class SpilledPages {
   };
 
   bool has_page(PageNumber number, Ordinal ordinal) const;
-  // Returns has_page. The contents are arbitrary if `ordinal` was missing in a call of remove_unused_versions.
+  // Returns has_page. The contents are arbitrary if `ordinal` was missing in a call of
+  // remove_unused_versions.
   bool try_read_page(PageNumber number, Ordinal ordinal, PageSpan output) const;
   // The last snapshot that a version of the page serves, or 0.
   Ordinal get_last_ordinal(PageNumber number) const;
