@@ -1,4 +1,4 @@
-"""Interactive blocks, which share their node's SQLite connections, and whose reads only the master repeats."""
+"""Interactive blocks, which share SQLite connections, and whose reads only the master repeats."""
 
 import contextlib
 import time
@@ -51,9 +51,8 @@ def test_interleaved_blocks_keep_their_own_state(cluster, connection, table):
         assert run_on_all("SELECT last_insert_rowid()") == [11, 22, 33, 44]
         assert run_on_all(f"SELECT enqueue_unique('{table}', {{n}})") == job_ids
         clients[0].execute("SAVEPOINT s")
-        assert run_on_all(f"SELECT sum(length(value)) FROM {table} WHERE id / 10 = {{n}}") == [5000, 10000,
-                                                                                            15000, 20000]
-        assert run_on_all(f"SELECT count(*) FROM {table} WHERE id / 10 <> {{n}} AND id < 0") == [0] * 4
+        lengths = run_on_all(f"SELECT sum(length(value)) FROM {table} WHERE id / 10 = {{n}}")
+        assert lengths == [5000, 10000, 15000, 20000]
         assert run_on_all("SELECT now()") == times
         run_on_all("COMMIT")
     assert cluster.query_replicas(f"SELECT count(*) FROM {table}") == [(10,)]

@@ -460,7 +460,8 @@ def try_increment(client):
     """Reads and writes the counter in a block without a lock, and returns whether the block committed."""
     with contextlib.suppress(psycopg.errors.SerializationFailure):
         with client.transaction():
-            client.execute("UPDATE counter SET value = %s", [fetch_value(client, "SELECT value FROM counter") + 1])
+            value = fetch_value(client, "SELECT value FROM counter")
+            client.execute("UPDATE counter SET value = %s", [value + 1])
         return True
     return False
 
