@@ -17,7 +17,7 @@ Engine::Engine(FileSystem& file_system, Options options)
       replica_(file_system,
                {options_.directory, options_.page_cache_bytes, options_.record_cache_bytes,
                 [this](Index index, const auto& pending_jobs) { report_applied(index, pending_jobs); },
- options_.write_back_mode}),
+                options_.write_back_mode}),
       crashes_(file_system, options_.salvage ? options_.salvage->node_state_directory : options_.directory),
       replayer_(replica_, crashes_, origin_,
                 {[this](ExecutedBatch executed) { push_event(Replayed{std::move(executed)}); },

@@ -72,7 +72,8 @@ std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
   const Version3Manifest earlier = decode_earlier_manifest(*file);
   std::vector<JournalSegment> journal;
   if (earlier.journal_page_count != 0)
-    journal.push_back({.checkpoint_number = earlier.checkpoint_number, .page_count = earlier.journal_page_count});
+    journal.push_back(
+        {.checkpoint_number = earlier.checkpoint_number, .page_count = earlier.journal_page_count});
   return {{earlier.checkpoint_number,
            {earlier.position, earlier.membership, earlier.semantics},
            earlier.page_count,

@@ -69,7 +69,8 @@ class JournaledFile::Queue final : public ReadQueue {
       --database_read_count_;
       on_finished(tag, has_succeeded);
     };
-    if (database_read_count_ == 0) return journal_queue_->finish_reads(min_count, timeout, finish_journal_read);
+    if (database_read_count_ == 0)
+      return journal_queue_->finish_reads(min_count, timeout, finish_journal_read);
     if (!journal_reads_.empty()) journal_queue_->finish_reads(0, {}, finish_journal_read);
     database_queue_->finish_reads(std::min(min_count, database_read_count_), timeout, finish_database_read);
   }
@@ -250,8 +251,8 @@ size_t JournaledFile::write_back_run(const Segment& segment, size_t max_write_co
 void JournaledFile::check_written_back_page(const Segment& segment, size_t index, PageSpan page) const {
   if (has_page(page, segment.numbers[index], segment.get_location(index))) return;
   if (verify_page(page)) std::ranges::fill(page, 0);
-  report_damage(CorruptionError(fmt::format("page {} is damaged in {}", segment.numbers[index],
-                                            get_journal_path().string())));
+  report_damage(CorruptionError(
+      fmt::format("page {} is damaged in {}", segment.numbers[index], get_journal_path().string())));
 }
 
 // The header page comes last, so that a copy which begins with a checkpoint's header has its other pages too.
@@ -333,8 +334,8 @@ std::vector<PageNumber> JournaledFile::read_page_numbers(const JournalSegment& e
 void JournaledFile::read_journal(uint32_t position, std::span<AlignedPage> pages) {
   const uint64_t offset = uint64_t{position} * kPageBytes;
   if (pages.empty() || journal_->read_at(offset, get_bytes(pages)) == pages.size_bytes()) return;
-  throw CorruptionError(fmt::format("{} ends before offset {}", get_journal_path().string(),
-                                    offset + pages.size_bytes()));
+  throw CorruptionError(
+      fmt::format("{} ends before offset {}", get_journal_path().string(), offset + pages.size_bytes()));
 }
 
 // The database file of a file copy of a running node may lack segments that the manifest no longer lists. A

@@ -90,7 +90,7 @@ class JournaledFile final : public File {
 
   std::mutex write_back_mutex_;  // Locked before `manifest_mutex_`.
   size_t next_index_ = 0;        // In the oldest segment.
-  size_t buffer_index_ = 0;  // Of the first page of `buffer_` in that segment.
+  size_t buffer_index_ = 0;      // Of the first page of `buffer_` in that segment.
   std::vector<AlignedPage> buffer_;
   size_t unflushed_bytes_ = 0;
 

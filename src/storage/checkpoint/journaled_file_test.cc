@@ -78,7 +78,8 @@ TEST(JournaledFileTest, SurvivesPowerLossDuringCheckpointsAndPartialWriteBacks) 
           models[acknowledged_index + 1] = model;
           write_checkpoint(store);
           ++acknowledged_index;
-          for (uint64_t count = random() % 20; count > 0; --count) store.get_journaled_file().write_back_pages(8);
+          for (uint64_t count = random() % 20; count > 0; --count)
+            store.get_journaled_file().write_back_pages(8);
         }
         has_finished = true;
       } catch (const StorageError& error) {

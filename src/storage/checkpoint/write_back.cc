@@ -61,8 +61,8 @@ double WriteBack::get_fill_fraction() const {
 
 // Returns the pause before the next step.
 Duration WriteBack::run_step() {
-  static auto& written_count =
-      metrics::get_counter("quorate_written_back_pages_total", "Pages copied from the journal in the background");
+  static auto& written_count = metrics::get_counter("quorate_written_back_pages_total",
+                                                    "Pages copied from the journal in the background");
   static auto& journal_gauge =
       metrics::get_gauge("quorate_journal_bytes", "Checkpointed pages that wait to be written back");
   const double share = is_hurried_ ? 1 : get_write_back_share(get_fill_fraction());
@@ -72,7 +72,8 @@ Duration WriteBack::run_step() {
   journal_gauge.Set(static_cast<double>(file_.get_journal_page_count() * kPageBytes));
   if (!byte_count) return kIdlePause;
   written_count.Increment(static_cast<double>(*byte_count) / kPageBytes);
-  return std::min(std::chrono::duration_cast<Duration>((Clock::now() - started_at) * (1 / share - 1)), kMaxPause);
+  return std::min(std::chrono::duration_cast<Duration>((Clock::now() - started_at) * (1 / share - 1)),
+                  kMaxPause);
 }
 
 }  // namespace quorate::storage
