@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints one JSON line of a running node's counters and its machine's for each interval, for time_table.py."""
+"""Prints the counters of a running node and its machine as JSON lines, for time_table.py."""
 
 import argparse
 import collections

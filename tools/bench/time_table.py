@@ -13,7 +13,7 @@ TICKS_PER_SECOND = 100
 
 
 def get_increase(first: Sample, last: Sample, pattern: str) -> float:
-    """Returns the growth of all metrics whose name starts with `pattern`."""
+    """Returns the growth of all metrics whose name matches `pattern` at its start."""
     names = [name for name in last["metrics"] if re.match(pattern, name)]
     return float(sum(last["metrics"][name] - first["metrics"].get(name, 0) for name in names))
 
@@ -49,7 +49,7 @@ def describe_threads(first: Sample, last: Sample) -> dict[str, str]:
         kind = re.sub(r"^\d+ |[-_]?\d+$", "", thread)
         for index, start in enumerate(first["threads"].get(thread, [0, 0])):
             sums[kind][index] += (times[index] - start) / 1e9 / (last["time"] - first["time"])
-    return {kind: f"{running:.2f}; {queued:.2f}" for kind, (running, queued) in sums.items() if running > 0.01}
+    return {kind: f"{used:.2f}; {queued:.2f}" for kind, (used, queued) in sums.items() if used > 0.01}
 
 
 def describe_phases(first: Sample, last: Sample) -> dict[str, str]:
