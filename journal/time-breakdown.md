@@ -72,3 +72,7 @@ Two shorter runs, with right answers, separate the causes.
 - **The last ones were last because of their machines.** In the two shorter runs the last follower had the most stolen time, about 3 CPUs. In the first run it had the slowest disk. All do the same work.
 - **Execution misses the processor's caches.** It takes three times as long as on one idle machine. `find_page`, `search_index_page` and `find_version` lead the profile, in the worker and again in the loader.
 - **Overload is unfair.** The master's site got 10,400 commands a second, and the others 7,100 and 5,200, with waits of 30 s.
+
+## Second run: a3f60c7d
+
+The question is whether deferred write-back, pages listed for followers and execution in groups remove those waits on the same kind of machines, and what limits them next.
