@@ -186,6 +186,9 @@ void read_sizes(const TableReader& root, ClusterConfig& config) {
   if (root.has_key("request_id_retention")) {
     config.request_id_retention = root.parse_string("request_id_retention", parse_duration);
   }
+  if (root.has_key("verify_interval")) {
+    config.verify_interval = root.parse_string("verify_interval", parse_duration);
+  }
   if (root.has_key("layout_copy_delay")) {
     config.layout_copy_delay = root.parse_string("layout_copy_delay", parse_duration);
   }
@@ -290,7 +293,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       {"name", "secret_file", "accepted_secret_file", "admin_password_file", "tls_certificate_file",
        "tls_key_file", "allow_plaintext_clients", "allow_anonymous_monitoring", "isolated_read_timeout",
        "allow_single_site", "trust_disks_after_outage", "formation_deadline", "preferred_master_site",
-       "memory_limit", "log_retention", "request_id_retention", "layout_copy_delay", "nodes"});
+       "memory_limit", "log_retention", "request_id_retention", "layout_copy_delay", "verify_interval", "nodes"});
   ClusterConfig config;
   config.name = root.parse_string("name", parse_name);
   read_credentials(root, config);

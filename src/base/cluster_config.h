@@ -49,10 +49,11 @@ struct ClusterConfig {
   std::optional<std::chrono::sys_seconds> formation_deadline;
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
-  size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
+  std::optional<size_t> log_retention_bytes;  // Kept for followers that fall behind. By default, a share of the disk.
   std::optional<std::chrono::seconds> request_id_retention;
   std::chrono::seconds isolated_read_timeout{30};
   std::chrono::seconds layout_copy_delay{600};
+  std::chrono::seconds verify_interval = std::chrono::days(1);
   std::vector<NodeConfig> nodes;
   std::filesystem::path marker_directory;  // See node::MemberMarker. By default that of the cluster file.
 

@@ -39,6 +39,7 @@ void LocalLog::append_batch(const Batch& batch, bool needs_execution) {
 
 void LocalLog::append_membership(MembershipRecord record, uint64_t time_ms, bool is_forced) {
   const Index index = shape_.end.index + 1;
+  record.time_ms = time_ms;
   record.resumptions = memberships_.get_latest().resumptions;
   if (is_forced || term_ > shape_.end.term + kTrustTermGap) {
     const uint64_t previous_time_ms = record.resumptions.empty() ? 0 : record.resumptions.back().time_ms;

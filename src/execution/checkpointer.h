@@ -23,6 +23,10 @@ class Checkpointer {
   void request_checkpoint() { is_requested_ = true; }
   // Also raises the pace of this and all later checkpoints, for a node that is about to stop.
   void request_final_checkpoint();
+  // Starts no further checkpoint, other than a final one, until resume_checkpoints. Returns the index of the last
+  // one that has started.
+  Index suspend_checkpoints();
+  void resume_checkpoints();
 
   Index get_checkpoint_index() const { return checkpoint_index_; }
   // How long the running checkpoint has been in one step, or zero.
@@ -51,6 +55,9 @@ class Checkpointer {
   TimePoint started_at_ = Clock::now();
   double initial_dirty_fraction_ = 0;
   bool was_requested_ = false;
+
+  std::mutex start_mutex_;
+  bool is_suspended_ = false;  // Guarded by `start_mutex_`.
 
   Wakeup wakeup_;
   std::jthread thread_;

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "execution/replica.h"
+#include "node/snapshot/state_delta.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -71,9 +72,8 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
   }
   check_identity(cluster_name, node_name);
   if (file_system_.has_file(path_ / kDamageMarker)) quarantine_damaged_files();
-  has_installed_snapshot_ = fs::exists(path_ / "complete");
-  if (has_installed_snapshot_) install_complete_snapshot();
   fs::remove_all(get_outgoing_path());
+  has_installed_snapshot_ = fs::exists(path_ / "complete") && install_complete_snapshot();
   // The state holds users' data, whatever the mode of a directory that the operator made.
   for (const fs::path& directory : {get_log_path(), get_state_path()}) {
     if (fs::create_directory(directory)) fs::permissions(directory, fs::perms::owner_all);
@@ -231,12 +231,24 @@ bool DataDirectory::may_lack_pages() const {
   return file_system_.has_file(get_state_path() / kPartialSnapshotMarker);
 }
 
-void DataDirectory::install_complete_snapshot() const {
+// Returns false if it has discarded the snapshot.
+bool DataDirectory::install_complete_snapshot() const {
+  try {
+    if (is_state_delta(path_ / "complete")) complete_state_delta(path_ / "complete", get_state_path());
+  } catch (const CorruptionError& error) {
+    spdlog::error("discarding the received changes: {}", error.what());
+    // A part of it could pass for a whole state, so it must go in one step.
+    file_system_.rename_file(path_ / "complete", get_outgoing_path());
+    file_system_.flush_directory(path_);
+    fs::remove_all(get_outgoing_path());
+    return false;
+  }
   if (file_system_.has_file(path_ / "complete" / kPartialSnapshotMarker)) {
     quarantine_.move_files(std::array{get_state_path()}, std::nullopt);
   }
   fs::remove_all(get_state_path());
   file_system_.rename_file(path_ / "complete", get_state_path());
+  return true;
 }
 
 void DataDirectory::create_marker(const fs::path& name) const {

@@ -17,7 +17,7 @@ namespace quorate::node {
 //   state/      the checkpoint and the records
 //   incoming/   a snapshot that is being received
 //   restoring/  a backup that is being restored
-//   complete/   a received snapshot or a restored backup, which the next start moves to state/
+//   complete/   a received snapshot or a restored backup, which the next start moves or applies to state/
 //   outgoing/   records that are being sent as part of a snapshot
 //   damaged/    see Quarantine
 //
@@ -86,7 +86,7 @@ class DataDirectory {
   std::optional<Quarantine::HistoryEnd> find_history_end() const;
   void quarantine_damaged_files() const;
   void stage_state(const std::filesystem::path& source) const;
-  void install_complete_snapshot() const;
+  bool install_complete_snapshot() const;
   void create_marker(const std::filesystem::path& name) const;
   void remove_marker(const std::filesystem::path& name) const;
 

@@ -9,6 +9,7 @@
 #include "node/member_marker.h"
 #include "node/memory_guard.h"
 #include "node/rpc_endpoint.h"
+#include "node/snapshot/page_repairer.h"
 #include "node/snapshot/snapshot_fetcher.h"
 #include "node/snapshot/snapshot_source.h"
 #include "node/status/status_monitor.h"
@@ -50,6 +51,7 @@ class Runtime {
   void report_connected(NodeId peer, transport::Channel channel);
   // Runs `visitor` on the network thread, and waits for it. Requires that consensus has started.
   void visit_driver(const std::function<void(ConsensusDriver&)>& visitor);
+  std::vector<NodeId> list_reachable_peers();  // A PeerLister.
   ActivityService::NodeState read_activity_state(bool lists_locks);
   void close_idle_snapshot_sessions();
   void shorten_replay();
@@ -96,6 +98,7 @@ class Runtime {
   LogReplay replay_;
   std::vector<execution::Engine::Event> replay_refusals_;
   std::optional<ConsensusDriver> consensus_;
+  std::optional<PageRepairer> page_repairer_;
   std::optional<SnapshotFetcher> snapshot_fetcher_;
   bool can_serve_reads_ = false;
   TimePoint master_known_at_;  // Or when consensus started.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/thread.h"
+#include "storage/checkpoint/page_exchange.h"
 #include "storage/damage_state.h"
 
 namespace quorate::storage {
@@ -32,7 +33,8 @@ bool DamageScanner::scan_pages() {
   const uint64_t first_read = std::random_device()();
   for (uint64_t read = first_read; read < first_read + read_count; ++read) {
     const auto begin = static_cast<PageNumber>(read % read_count * kPagesPerRead + 1);
-    run_tolerating_damage([&] { pages_.verify_stored_pages({begin, begin + kPagesPerRead}); });
+    for (const PageNumber number : find_damaged_pages(pages_.get_file(), PageSet({{begin, begin + kPagesPerRead}})).list_pages())
+      run_tolerating_damage([&] { AlignedPage page{}; pages_.get_file().read_pages(number, page.bytes); });
     if (!pause_after_read(kPagesPerRead * kPageBytes)) return false;
   }
   return true;

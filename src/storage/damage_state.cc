@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <utility>
 
@@ -10,6 +11,8 @@
 
 namespace quorate::storage {
 namespace {
+
+constexpr auto kPageRepairTimeout = std::chrono::seconds(3);
 
 std::atomic<bool> is_damaged = false;
 std::atomic<bool> has_repair_source = false;
@@ -28,15 +31,95 @@ void notify_observer() {
   if (damage_observer && get_damaged_read_counter().Value() > 0) std::exchange(damage_observer, nullptr)();
 }
 
+struct DamageRegistry {
+  // Requires `mutex`.
+  void publish_change() {
+    is_damaged = damage.has_damaged_records || !damage.unrepaired_pages.is_empty() ||
+                 !damage.differing_pages.is_empty();
+    changed.notify_all();
+  }
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  Damage damage;
+  PageSet failed_pages;  // The damaged pages for which a read has failed.
+  std::function<void()> wake_repairer;
+};
+
+// Threads use it until the process ends.
+DamageRegistry& get_registry() {
+  static DamageRegistry& registry = *new DamageRegistry;
+  return registry;
+}
+
 }  // namespace
 
 void report_damage(const CorruptionError& error) {
   count_damage();
-  is_damaged = true;
   const size_t message_hash = std::hash<std::string_view>()(error.what());
   if (last_message_hash.exchange(message_hash) != message_hash) {
     spdlog::error("this node's data is damaged: {}", error.what());
   }
+  DamageRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  Damage& damage = registry.damage;
+  if (const auto* page_error = dynamic_cast<const DamagedPageError*>(&error); page_error == nullptr) {
+    damage.has_damaged_records = true;
+  } else if (!registry.wake_repairer) {
+    damage.unrepaired_pages.insert(page_error->get_page_number());
+  } else if (!damage.unrepaired_pages.contains(page_error->get_page_number())) {
+    damage.new_pages.insert(page_error->get_page_number());
+    registry.wake_repairer();
+  }
+  registry.publish_change();
+}
+
+void report_differing_pages(const PageSet& pages) {
+  count_damage();
+  DamageRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  registry.damage.differing_pages.insert(pages);
+  registry.publish_change();
+}
+
+Damage get_damage() {
+  const std::lock_guard lock(get_registry().mutex);
+  return get_registry().damage;
+}
+
+void set_page_repairer(std::function<void()> wake_repairer) {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().wake_repairer = std::move(wake_repairer);
+}
+
+void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages) {
+  PageSet repaired_pages = tried_pages;
+  repaired_pages.erase(unrepaired_pages);
+  DamageRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  Damage& damage = registry.damage;
+  damage.new_pages.erase(tried_pages);
+  damage.unrepaired_pages.erase(repaired_pages);
+  damage.unrepaired_pages.insert(unrepaired_pages);
+  const size_t failed_page_count = registry.failed_pages.get_page_count();
+  registry.failed_pages.erase(repaired_pages);
+  damage.has_repaired_failed_page |= registry.failed_pages.get_page_count() < failed_page_count;
+  registry.publish_change();
+}
+
+bool wait_for_page_repair(const DamagedPageError& error) {
+  report_damage(error);
+  const PageNumber number = error.get_page_number();
+  DamageRegistry& registry = get_registry();
+  Damage& damage = registry.damage;
+  std::unique_lock lock(registry.mutex);
+  if (registry.changed.wait_for(lock, kPageRepairTimeout,
+                                [&] { return !damage.new_pages.contains(number); }) &&
+      !damage.unrepaired_pages.contains(number))
+    return true;
+  registry.failed_pages.insert(number);
+  damage.has_failed_page_read = true;
+  return false;
 }
 
 void count_damage() {

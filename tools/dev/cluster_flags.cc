@@ -59,7 +59,7 @@ void add_local_cluster_flags(CLI::App& app, LocalClusterOptions& options) {
   app.add_flag("--tls", options.use_tls, "Serve clients over TLS, with a self-signed certificate");
   add_size_flag(app, "--memory-limit", options.memory_limit_bytes, "Memory of each node (default 4GiB)");
   add_size_flag(app, "--log-retention", options.log_retention_bytes,
-                "Log kept for followers that fall behind (default 4GiB)");
+                "Log kept for followers that fall behind (default: 5% of the disk)");
   app.add_option("--preferred-master-site", options.preferred_master_site,
                  "Site that should hold the master");
   app.add_option("--directory", options.directory,

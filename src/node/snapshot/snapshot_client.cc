@@ -14,6 +14,13 @@ uint64_t SnapshotClient::open_session(bool discards_session) {
   return copy_id_;
 }
 
+snapshot_protocol::OpenDelta::Reply SnapshotClient::open_delta_session(const snapshot_protocol::OpenDelta& request) {
+  rpc_.abandon_calls(source_);
+  snapshot_protocol::OpenDelta::Reply session = call_source(request);
+  if (session) copy_id_ = session->copy_id;
+  return session;
+}
+
 void SnapshotClient::close_session() {
   send_request(snapshot_protocol::Close{}).wait_for(std::chrono::seconds(1));
 }
@@ -33,7 +40,12 @@ std::string SnapshotClient::receive_bytes(std::future<std::string> reply) {
   if (reply.wait_for(options_.reply_timeout) != std::future_status::ready) {
     throw TransferError("the source did not answer");
   }
-  std::string bytes = decompress(reply.get(), limits::kMaxPeerMessageBytes);
+  std::string bytes;
+  try {
+    bytes = decompress(reply.get(), limits::kMaxPeerMessageBytes);
+  } catch (const std::future_error&) {
+    throw TransferError("another client of the source has abandoned the call");
+  }
   received_bytes.Increment(static_cast<double>(bytes.size()));
   options_.on_progress(received_bytes_ += bytes.size());
 

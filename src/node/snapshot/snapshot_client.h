@@ -45,6 +45,7 @@ class SnapshotClient {
 
   // Returns the copy ID. Abandons the calls of any earlier attempt.
   uint64_t open_session(bool discards_session);
+  snapshot_protocol::OpenDelta::Reply open_delta_session(const snapshot_protocol::OpenDelta& request);
   // Never throws: the source also closes a session that stays idle.
   void close_session();
 

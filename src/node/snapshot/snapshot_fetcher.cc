@@ -3,8 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
-#include "node/snapshot/snapshot_merge.h"
-#include "node/upgrade/state_upgrade.h"
+#include "node/snapshot/state_delta.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -20,35 +19,46 @@ constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
 constexpr Duration kRetentionInterval = std::chrono::seconds(5);
 constexpr Duration kRestartTurnTimeout = std::chrono::seconds(60);
 constexpr Duration kSpaceReportInterval = std::chrono::seconds(60);
-// A merge copies the database from each source, so the delay doubles after each failure, up to 18 hours.
-constexpr size_t kMaxMergeDelayExponent = 16;
-constexpr uint32_t kSourceFileVersion = 1;
+constexpr Duration kRepairCheckpointInterval = std::chrono::seconds(60);
+// A repair from a damaged source may be a full copy, so the delay doubles after each failure, up to 18 hours.
+constexpr size_t kMaxRepairDelayExponent = 16;
 // The replay that goes on during an optional transfer grows the node's own files by up to the same size.
 constexpr uint64_t kMinFreeBytesPerSnapshotByte = 3;
 // A node that has just started may not know its peers at the first search.
 constexpr int kMaxFailedSearchCount = 2;
 
+// Whether known damage may be why this node has refused an entry.
+bool has_failed_on_damage() {
+  const storage::Damage damage = storage::get_damage();
+  return damage.has_failed_page_read || damage.has_damaged_records;
+}
+
 std::string_view get_fetch_reason(const consensus::FetchSnapshot& request) {
   if (!request.has_diverged) return "no log reaches back to this node's";
-  return storage::has_damage() ? "this node's data is damaged" : "this node's data has diverged";
+  return has_failed_on_damage() ? "this node's data is damaged" : "this node's data has diverged";
 }
 
 }  // namespace
 
-SnapshotFetcher::SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, DriverVisitor visit_driver,
+SnapshotFetcher::SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, execution::Engine& engine, PeerLister list_peers, DriverVisitor visit_driver,
                                  std::function<void()> restart_process, NodeId self_id,
                                  Duration layout_copy_delay)
     : rpc_(rpc),
       directory_(directory),
+      engine_(engine),
       visit_driver_(std::move(visit_driver)),
       restart_process_(std::move(restart_process)),
       self_id_(self_id),
       layout_copy_delay_(layout_copy_delay),
+      transfer_parts_{rpc, directory, engine.get_replica(), space_, std::move(list_peers)},
       thread_(start_thread("snapshot", [this] {
         while (wakeup_.wait(kPollInterval)) {
           if (const auto request = get_requirement()) return fetch_required_snapshot(*request);
+          restart_if_refusal_is_repaired();
           if (storage::has_damage()) {
             repair_damage();
+          } else if (std::exchange(failed_search_count_, 0) >= kMaxFailedSearchCount) {
+            storage::set_is_repair_possible(true);  // A peer has supplied the pages after all.
           } else if (Clock::now() >= next_layout_check_at_) {
             copy_master_layout();
             next_layout_check_at_ = Clock::now() + layout_copy_delay_;
@@ -84,143 +94,131 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
   spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
                get_fetch_reason(request));
   const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
+  SnapshotTransfer::Options options{.min_index = request.min_index, .is_stalled = true,
+                                    .may_have_diverged = request.has_diverged && !has_failed_on_damage()};
   while (true) {
     std::this_thread::sleep_for(kRetryDelay);
-    const std::optional<NodeId> source = choose_source(request.min_index, Clock::now() >= switch_time);
-    if (!source) continue;
-    const Sources sources = find_sources(request.min_index);
-    if (sources.intact) {
-      if (check_space(*sources.intact)) try_transfer(*sources.intact, request.min_index);
-    } else if (Clock::now() >= switch_time && !sources.damaged.empty()) {
-      // This node cannot go on without a snapshot, and a damaged page should cost only its own rows.
-      try_merged_transfer(sources.damaged, request.min_index, /*accepts_damaged_pages=*/true);
-    }
+    const bool is_overdue = Clock::now() >= switch_time;
+    const Sources sources = choose_source(request.min_index, is_overdue) ? find_sources(request.min_index) : Sources();
+    options.accepts_loss = false;
+    if (sources.intact) try_transfer(*sources.intact, CopyKinds::kAny, options);
+    restart_if_refusal_is_repaired();
+    for (const NodeId source : sources.damaged) try_transfer(source, CopyKinds::kDelta, options);
+    if (!is_overdue || sources.damaged.empty()) continue;
+    restart_if_refusal_is_repaired();
+    // This node cannot go on without a snapshot, and a page that no node has should cost only its own rows.
+    options.accepts_loss = true;
+    const bool have_all_refused =
+        std::ranges::all_of(sources.damaged, [this](NodeId id) { return refusing_source_ids_.contains(id); });
+    try_transfer(sources.damaged[damaged_attempt_count_++ % sources.damaged.size()], have_all_refused ? CopyKinds::kFullWithDamagedRecords : CopyKinds::kFull, options);
   }
 }
 
-// The node keeps its damaged state, and serves from it, until a whole intact one has arrived.
+// A refusal is final for this run. The next one executes the entry again, with the pages that it has lacked.
+void SnapshotFetcher::restart_if_refusal_is_repaired() {
+  if (!storage::get_damage().has_repaired_failed_page) return;
+  bool is_refusing = false;
+  visit_driver_([&](ConsensusDriver&) { is_refusing = engine_.is_refusing(); });
+  if (!is_refusing) return;
+  spdlog::warn("restarting to execute the log again, since its damaged pages are repaired");
+  restart_process_();
+}
+
+// The node keeps its damaged state, and serves from it, until all that it lacks has arrived intact.
 void SnapshotFetcher::repair_damage() {
-  // The log is not trimmed while a repair is awaited, so it then reaches back to any snapshot above this
-  // index.
-  const bool is_log_kept = storage::is_awaiting_repair();
+  // A page that the peers have overwritten is mostly one that this node's next checkpoint writes too.
+  if (Clock::now() >= next_repair_checkpoint_at_ && !storage::get_damage().unrepaired_pages.is_empty()) {
+    wait_for_checkpoint(engine_.get_replica(), engine_.get_replica().get_applied_index());
+    next_repair_checkpoint_at_ = Clock::now() + kRepairCheckpointInterval;
+  }
   const Index min_index = query_core(&Core::get_commit_index);
   std::this_thread::sleep_for(kRetryDelay);
-  Sources sources = find_sources(min_index);
-  sources.damaged.push_back(RpcEndpoint::kSelf);  // It may have the pages that every peer lacks.
-  if (sources.intact && check_space(*sources.intact)) {
-    failed_search_count_ = 0;
-    storage::set_is_repair_possible(true);
-    if (!is_log_kept) return;
-    spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged", min_index);
-    try_transfer(*sources.intact, min_index);
-  } else if (++failed_search_count_ == kMaxFailedSearchCount) {
-    storage::set_is_repair_possible(false);
-    spdlog::error(
-        "{}; statements that need the damaged data fail",
-        sources.intact ? "this node cannot store an intact copy" : "no reachable node has an intact copy");
-  } else if (failed_search_count_ > kMaxFailedSearchCount && sources.damaged.size() > 1 &&
-             (sources.damaged.size() > merged_source_count_ || Clock::now() >= next_merge_at_)) {
-    // The node goes on voting meanwhile, since all others may be doing the same.
-    try_merged_transfer(sources.damaged, min_index, /*accepts_damaged_pages=*/false);
-    merged_source_count_ = sources.damaged.size();
-    next_merge_at_ = Clock::now() + kRetryDelay * (1 << std::min(merge_count_, kMaxMergeDelayExponent));
+  if (!storage::has_damage() || get_requirement()) return;
+  const Sources sources = find_sources(min_index);
+  if (sources.intact) {
+    const auto on_started = [&] {
+      failed_search_count_ = 0;
+      storage::set_is_repair_possible(true);
+      spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged", min_index);
+    };
+    if (try_transfer(*sources.intact, CopyKinds::kAny, {.min_index = min_index, .on_started = on_started}) == Failure::kNoSpace)
+      report_failed_repair("this node cannot store an intact copy");
+    return;
   }
+  report_failed_repair("no reachable node has an intact copy");
+  if (failed_search_count_ <= kMaxFailedSearchCount || sources.damaged.empty() ||
+      (sources.damaged.size() <= damaged_source_count_ && Clock::now() < next_damaged_attempt_at_))
+    return;
+  // The node goes on voting meanwhile, since all others may be doing the same.
+  try_transfer(sources.damaged[damaged_attempt_count_++ % sources.damaged.size()], CopyKinds::kAny, {.min_index = min_index});
+  damaged_source_count_ = sources.damaged.size();
+  next_damaged_attempt_at_ = Clock::now() + kRetryDelay * (1 << std::min(damaged_attempt_count_, kMaxRepairDelayExponent));
 }
 
-// Returns whether a snapshot of `source` fits beside this node's state. Logs the required space if not.
-bool SnapshotFetcher::check_space(NodeId source) {
-  uint64_t required_bytes = 0;
-  try {
-    required_bytes = space_.get_required_bytes(
-        SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::MeasureState{}));
-  } catch (const TransferError& error) {
-    spdlog::warn("cannot measure the snapshot: {}", error.what());
-    return false;
-  }
-  const uint64_t usable_bytes = space_.measure_usable_bytes();
-  if (required_bytes <= usable_bytes) return true;
-  discard_transfer();
-  if (Clock::now() >= next_space_report_at_) {
-    next_space_report_at_ = Clock::now() + kSpaceReportInterval;
-    spdlog::error(
-        "the disk of {} needs {} MiB of free space for a snapshot, but has {} MiB; this node keeps its data, "
-        "and fetches the snapshot once you add space",
-        directory_.get_state_path().string(), required_bytes / kMiB + 1, usable_bytes / kMiB);
-  }
-  return false;
+void SnapshotFetcher::report_failed_repair(std::string_view reason) {
+  if (++failed_search_count_ != kMaxFailedSearchCount) return;
+  storage::set_is_repair_possible(false);
+  spdlog::error("{}; statements that need the damaged data fail", reason);
 }
 
 // Does not return if the transfer succeeds.
-void SnapshotFetcher::try_transfer(NodeId source, Index min_index) {
+SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds kinds, SnapshotTransfer::Options options) {
+  const bool is_stalled = options.is_stalled;
+  bool has_started = false;
+  options.on_started = [&has_started, on_started = std::move(options.on_started)] {
+    has_started = true;
+    on_started();
+  };
+  const auto check_progress = [&](uint64_t) {
+    if (!has_started) return;
+    space_.check_free_space();
+    if (!is_stalled && (get_requirement() || !storage::has_damage())) throw TransferError("the damage is repaired, or has stalled this node");
+  };
+  SnapshotClient client(rpc_, source,
+                        {.on_progress = check_progress,
+                         .accepts_damaged_pages = true,
+                         .accepts_damaged_records = kinds == CopyKinds::kFullWithDamagedRecords,
+                         .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
   try {
-    SnapshotClient client(rpc_, source,
-                          {.on_progress = [this](uint64_t) { space_.check_free_space(); },
-                           .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
     // The source's last checkpoint may be older than the master's, up to which that trims its log.
     const snapshot_protocol::SourceState state = client.call_source(snapshot_protocol::Describe{});
-    if (state.is_current) min_index = std::max(min_index, state.commit_index);
-    prepare_receiver(client, min_index).receive_snapshot();
-    install_snapshot(client);
+    if (state.is_current) options.min_index = std::max(options.min_index, state.commit_index);
+    SnapshotTransfer transfer(transfer_parts_, client, std::move(options));
+    std::optional<storage::CheckpointMetadata> snapshot;
+    if (kinds == CopyKinds::kAny || kinds == CopyKinds::kDelta) snapshot = transfer.receive_delta();
+    if (!snapshot && kinds != CopyKinds::kDelta) snapshot = transfer.receive_full_copy();
+    if (!snapshot) return Failure::kOther;
+    if (!is_stalled) {
+      storage::set_is_repair_possible(true);  // Ends the trimming of the log.
+      check_log_reaches(snapshot->position.index);
+    }
+    install_snapshot(client, *snapshot);
+  } catch (const NoSpaceError& error) {
+    report_missing_space(error.required_bytes);
+    return Failure::kNoSpace;
+  } catch (const DamagedSourceError& error) {
+    spdlog::warn("snapshot transfer broke off: {}", error.what());
+    if (kinds == CopyKinds::kFull) refusing_source_ids_.insert(source);
+    if (is_stalled) return Failure::kOther;
+    client.close_session();
+    discard_transfer();
   } catch (const TransferError& error) {
     spdlog::warn("snapshot transfer broke off: {}", error.what());
   } catch (const CorruptionError& error) {
     spdlog::warn("restarting the snapshot transfer: {}", error.what());
     discard_transfer();
   }
+  return Failure::kOther;
 }
 
-// Does not return if it installs a snapshot.
-void SnapshotFetcher::try_merged_transfer(std::vector<NodeId> sources, Index min_index,
-                                          bool accepts_damaged_pages) {
-  // Only the first source's schema and records are used, so each attempt starts with another.
-  std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(merge_count_++ % sources.size()));
-  if (!check_space(sources.front())) return;
-  spdlog::warn("all {} reachable sources are damaged; combining their intact pages", sources.size());
-  SnapshotClient::Options options = make_merge_options(min_index);
-  options.accepts_damaged_records = accepts_damaged_pages && std::ranges::all_of(sources, [this](NodeId id) {
-                                      return refusing_source_ids_.contains(id);
-                                    });
-  SnapshotClient client(rpc_, sources.front(), std::move(options));
-  try {
-    if (!receive_merged_snapshot(client, std::span(sources).subspan(1), min_index) ||
-        client.accepts_damaged_records()) {
-      if (!accepts_damaged_pages) throw TransferError("some page is intact on no source");
-      directory_.mark_incoming_snapshot_partial();
-    }
-    check_log_reaches_snapshot();
-  } catch (const std::runtime_error& error) {  // Also a full disk, since the node's own state is unharmed.
-    spdlog::warn("cannot combine the sources: {}", error.what());
-    return discard_transfer();
-  }
-  storage::set_is_repair_possible(true);  // Ends the trimming of the log.
-  install_snapshot(client);
-}
-
-// Returns whether the snapshot is intact.
-bool SnapshotFetcher::receive_merged_snapshot(SnapshotClient& client, std::span<const NodeId> donors,
-                                              Index min_index) {
+void SnapshotFetcher::report_missing_space(uint64_t required_bytes) {
   discard_transfer();
-  client.open_session(/*discards_session=*/true);
-  try {
-    prepare_receiver(client, min_index).receive_snapshot();
-  } catch (const DamagedSourceError&) {
-    refusing_source_ids_.insert(client.get_source());
-    throw;
-  }
-  client.close_session();
-  return std::ranges::any_of(donors, [&](NodeId id) {
-    SnapshotClient donor(rpc_, id, make_merge_options(min_index));
-    return merge_snapshot(directory_.get_incoming_path(), client, donor);
-  });
-}
-
-SnapshotClient::Options SnapshotFetcher::make_merge_options(Index min_index) {
-  return {.on_progress =
-              [this, min_index](uint64_t) {
-                space_.check_free_space();
-                retain_peer_logs(min_index);
-              },
-          .accepts_damaged_pages = true};
+  if (Clock::now() < next_space_report_at_) return;
+  next_space_report_at_ = Clock::now() + kSpaceReportInterval;
+  spdlog::error(
+      "the disk of {} needs {} MiB of free space for a snapshot, but has {} MiB; this node keeps its data, "
+      "and fetches the snapshot once you add space",
+      directory_.get_state_path().string(), required_bytes / kMiB + 1, space_.measure_usable_bytes() / kMiB);
 }
 
 // After the restart this node needs the log from `index` on, from whichever node is master then.
@@ -237,7 +235,7 @@ void SnapshotFetcher::retain_peer_logs(Index index) {
 
 // Only the same source can resume a transfer, also one of an earlier run.
 std::optional<NodeId> SnapshotFetcher::choose_source(Index min_index, bool can_switch) {
-  const std::optional<NodeId> previous = read_previous_source();
+  const std::optional<NodeId> previous = read_previous_source(directory_);
   const auto source = query_core(
       [&](const Core& core) { return core.get_snapshot_source(min_index, previous.value_or(NodeId())); });
   return !previous || can_switch || source == previous ? source : std::nullopt;
@@ -269,19 +267,8 @@ SnapshotFetcher::Sources SnapshotFetcher::find_sources(Index min_index) {
   return {.damaged = std::move(damaged)};
 }
 
-std::optional<NodeId> SnapshotFetcher::read_previous_source() {
-  try {
-    const auto stored =
-        read_checked_file(directory_.get_file_system(), get_source_path(), kSourceFileVersion);
-    return stored ? std::optional(decode<NodeId>(*stored)) : std::nullopt;
-  } catch (const CorruptionError&) {
-    return std::nullopt;  // The next transfer replaces the file.
-  }
-}
-
-void SnapshotFetcher::check_log_reaches_snapshot() {
+void SnapshotFetcher::check_log_reaches(Index index) {
   SnapshotClient self(rpc_, RpcEndpoint::kSelf, {});
-  const Index index = read_checkpoint_metadata(directory_.get_incoming_path()).position.index;
   self.call_source(snapshot_protocol::RetainLog{index});
   if (self.call_source(snapshot_protocol::Describe{}).log_start_index > index)
     throw TransferError("this node's log no longer reaches back to the snapshot");
@@ -311,30 +298,34 @@ std::optional<MemberLayout> SnapshotFetcher::find_layout_source() {
 // The node serves and votes meanwhile. Does not return if it installs a snapshot.
 void SnapshotFetcher::copy_master_layout() {
   const std::optional<MemberLayout> source = find_layout_source();
-  if (!source || !check_space(source->id)) return;
-  spdlog::info("fetching a snapshot, because this node's page layout differs from the master's");
+  if (!source) return;
   const auto check_progress = [this](uint64_t) {
     space_.check_free_space();
     if (get_requirement() || storage::has_damage()) throw TransferError("this node needs another snapshot");
   };
   SnapshotClient client(rpc_, source->id,
-                        {.on_progress = check_progress,
+                        {.on_progress = check_progress, .accepts_damaged_pages = true,
                          .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
+  const auto on_started = [] {
+    spdlog::info("fetching a snapshot, because this node's page layout differs from the master's");
+  };
+  storage::CheckpointMetadata snapshot;
   try {
-    prepare_receiver(client, source->state->commit_index).receive_snapshot();
-    if (!wait_for_restart_turn()) throw TransferError("a voter is missing, or the master has changed");
-    check_log_reaches_snapshot();
+    snapshot = SnapshotTransfer(transfer_parts_, client, {.min_index = source->state->commit_index, .on_started = on_started}).receive_full_copy();
+    if (!wait_for_restart_turn(snapshot)) throw TransferError("a voter is missing, or the master has changed");
+    check_log_reaches(snapshot.position.index);
+  } catch (const NoSpaceError& error) {
+    return report_missing_space(error.required_bytes);
   } catch (const std::runtime_error& error) {  // Also a full disk, since the node's own state is unharmed.
     spdlog::warn("cannot copy the master's page layout: {}", error.what());
     client.close_session();
     return discard_transfer();
   }
-  install_snapshot(client);
+  install_snapshot(client, snapshot);
 }
 
-// Returns whether this node may restart, and the snapshot still has the master's layout.
-bool SnapshotFetcher::wait_for_restart_turn() {
-  const storage::CheckpointMetadata snapshot = read_checkpoint_metadata(directory_.get_incoming_path());
+// Returns whether this node may restart, and `snapshot` still has the master's layout.
+bool SnapshotFetcher::wait_for_restart_turn(const storage::CheckpointMetadata& snapshot) {
   const TimePoint deadline = Clock::now() + kRestartTurnTimeout;
   for (; Clock::now() < deadline && !get_requirement(); std::this_thread::sleep_for(kRetryDelay)) {
     retain_peer_logs(snapshot.position.index);
@@ -354,9 +345,8 @@ void SnapshotFetcher::consider_optional_snapshot() {
       discard_transfer();
     return;
   }
-  bool is_accepted = false;
   try {
-    is_accepted = fetch_optional_snapshot(*proposal);
+    fetch_optional_snapshot(*proposal);
   } catch (const TransferError& error) {
     spdlog::info("the snapshot transfer ended, and the replay goes on: {}", error.what());
   } catch (const StorageError& error) {
@@ -364,48 +354,41 @@ void SnapshotFetcher::consider_optional_snapshot() {
     has_storage_failed_ = true;
     discard_transfer();
   }
-  if (is_accepted) install_snapshot(*optional_client_);
 }
 
-// Returns whether a snapshot is complete and the driver has accepted it.
-bool SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal& proposal) {
-  const uint64_t size_bytes =
-      SnapshotClient(rpc_, proposal.source, {}).call_source(snapshot_protocol::MeasureState{});
-  if (size_bytes > proposal.max_bytes ||
-      size_bytes > fs::space(directory_.get_state_path()).available / kMinFreeBytesPerSnapshotByte) {
-    return false;
-  }
-  spdlog::info("fetching a snapshot of {} MiB at or above index {}, because that is faster than the replay",
-               size_bytes / kMiB, proposal.min_index);
+// Does not return if it installs a snapshot.
+void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal& proposal) {
+  uint64_t size_bytes = 0;
+  const auto is_worthwhile = [&](std::optional<storage::CheckpointMetadata> base) {
+    size_bytes = SnapshotClient(rpc_, proposal.source, {}).call_source(snapshot_protocol::MeasureState{std::move(base)});
+    return size_bytes <= proposal.max_bytes &&
+           size_bytes <= fs::space(directory_.get_state_path()).available / kMinFreeBytesPerSnapshotByte;
+  };
+  if (!is_worthwhile(engine_.get_replica().get_pages().get_checkpoint_metadata())) return;
+  const auto on_started = [&] {
+    spdlog::info("fetching a snapshot of {} MiB at or above index {}, because that is faster than the replay",
+                 size_bytes / kMiB, proposal.min_index);
+  };
   const auto check_need = [this](uint64_t) {
     if (!query_core(&Core::is_far_behind)) throw TransferError("the snapshot would no longer be faster");
   };
-  SnapshotClient& client =
-      optional_client_.emplace(rpc_, proposal.source, SnapshotClient::Options{.on_progress = check_need});
-  const Index index =
-      prepare_receiver(client, proposal.min_index).receive_snapshot(/*prefetches_records=*/true);
+  SnapshotClient& client = optional_client_.emplace(
+      rpc_, proposal.source, SnapshotClient::Options{.on_progress = check_need, .accepts_damaged_pages = true});
+  SnapshotTransfer transfer(transfer_parts_, client,
+                            {.min_index = proposal.min_index, .prefetches_records = true, .on_started = on_started});
+  std::optional<storage::CheckpointMetadata> snapshot = transfer.receive_delta();
+  if (!snapshot && !is_worthwhile(std::nullopt)) return;
+  if (!snapshot) snapshot = transfer.receive_full_copy();
+  const Index index = snapshot->position.index;
   bool is_accepted = false;
   visit_driver_([&](ConsensusDriver& driver) { is_accepted = driver.accept_snapshot(index); });
-  if (is_accepted) return true;
+  if (is_accepted) return install_snapshot(client, *snapshot);
   spdlog::info("discarding the snapshot at index {}: a restart would not be faster than the replay", index);
   discard_transfer();
-  return false;
-}
-
-SnapshotReceiver SnapshotFetcher::prepare_receiver(SnapshotClient& client, Index min_index) const {
-  FileSystem& file_system = directory_.get_file_system();
-  file_system.create_directory(directory_.get_incoming_path());
-  write_checked_file(file_system, get_source_path(), kSourceFileVersion, encode(client.get_source()));
-  return {client, file_system, directory_.get_incoming_path(), min_index};
-}
-
-fs::path SnapshotFetcher::get_source_path() const {
-  return directory_.get_incoming_path() / "source";
 }
 
 // Returns only if the snapshot is of another history, or this node has conflicting commits.
-void SnapshotFetcher::install_snapshot(SnapshotClient& client) {
-  const storage::CheckpointMetadata snapshot = read_checkpoint_metadata(directory_.get_incoming_path());
+void SnapshotFetcher::install_snapshot(SnapshotClient& client, const storage::CheckpointMetadata& snapshot) {
   std::future<bool> is_admitted;
   visit_driver_([&](ConsensusDriver& driver) { is_admitted = driver.admit_snapshot(snapshot); });
   if (!is_admitted.get()) {
@@ -414,10 +397,11 @@ void SnapshotFetcher::install_snapshot(SnapshotClient& client) {
     client.close_session();
     return discard_transfer();
   }
-  directory_.get_file_system().remove_file(get_source_path());
+  const bool is_delta = is_state_delta(directory_.get_incoming_path());
+  remove_previous_source(directory_);
   directory_.complete_incoming_snapshot();
   client.close_session();
-  spdlog::info("received a snapshot; the last attempt copied {} MiB", client.get_received_bytes() / kMiB);
+  spdlog::info("received a snapshot; the last attempt copied {} MiB, as {}", client.get_received_bytes() / kMiB, is_delta ? "a delta" : "a full copy");
   visit_driver_(&ConsensusDriver::prepare_restart);
   restart_process_();
 }

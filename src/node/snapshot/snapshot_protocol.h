@@ -1,4 +1,4 @@
-// Catch-up by snapshot, and backups. The receiver pulls, and the source keeps one session for each receiver.
+// Catch-up by snapshot, repairs and backups. The receiver pulls, and the source keeps one session for each receiver.
 // Each request names the type of its reply, which is compressed. nullopt means that the session is gone.
 #pragma once
 
@@ -11,13 +11,46 @@
 #include "consensus/operator_action.h"
 #include "node/upgrade/log_tail.h"
 #include "storage/checkpoint/database_copy.h"
+#include "storage/checkpoint/page_exchange.h"
 
 namespace quorate::node::snapshot_protocol {
 
-// Opens a session, or finds the one that is open.
+// Opens a session for a full copy, or finds the one that is open.
 struct Open {
   using Reply = uint64_t;  // The copy ID.
   bool discards_session = false;
+};
+
+// The state that the receiver of a delta has.
+struct DeltaBase {
+  storage::CheckpointMetadata checkpoint;
+  // Set if the receiver's database file no longer changes, so that the source can ask for ComparePages.
+  std::optional<uint32_t> fixed_checkpoint_number;
+  storage::PageNumber page_count = 0;
+  bool may_have_diverged = false;  // Any of its pages may differ from those of the log.
+  bool needs_all_records = false;
+};
+
+// Opens a session for a delta, or finds an open one that fits `base`.
+struct OpenDelta {
+  struct Session {
+    uint64_t copy_id = 0;
+    storage::PageDeltaBase base;  // May be that of an earlier request.
+    // If the pages are compared, the first that the source has not compared yet.
+    storage::PageNumber next_compared_page = 1;
+    uint64_t remaining_page_bytes = 0;
+  };
+  using Reply = std::optional<Session>;  // nullopt if the source can give only a full copy.
+  DeltaBase base;
+  std::vector<storage::PageRange> added_pages;  // Are sent even if they have not changed.
+  bool discards_session = false;
+};
+
+// Adds the pages with other hashes to the delta. The ranges are consecutive, and precede ReadPages.
+struct ComparePages {
+  using Reply = bool;
+  storage::PageNumber first_number = 0;
+  std::vector<uint64_t> hashes;  // See storage::hash_stored_pages.
 };
 
 struct ReadPages {
@@ -25,9 +58,17 @@ struct ReadPages {
     bool is_in_window = true;
     std::optional<storage::DatabaseChunk> chunk;  // nullopt until a checkpoint has ended.
     std::optional<Index> spooled_index;           // See SpooledCopySource. The cluster's log may pass it.
+    // If not 0, the last chunk lacks its free pages, which may not fit a message.
+    uint64_t free_page_bytes = 0;
   };
   uint64_t sequence_number = 0;
   Index min_index;  // The last chunk waits for a checkpoint at or above it.
+};
+
+struct ReadFreePages {
+  using Reply = std::string;  // Up to kChunkBytes.
+  uint32_t checkpoint_number = 0;
+  uint64_t offset = 0;
 };
 
 struct RecordFile {
@@ -35,9 +76,10 @@ struct RecordFile {
   uint64_t size_bytes = 0;
 };
 
-// Fixes the present state of the records, which is at or past any checkpoint read so far.
+// Lists the files of the records at a checkpoint. For a delta, they may be a storage/records/record_delta.h.
 struct ExportRecords {
   using Reply = std::vector<RecordFile>;
+  std::optional<Index> index;  // Of the last chunk. By default, that of the present checkpoint.
 };
 
 struct ReadRecordFile {
@@ -94,6 +136,7 @@ inline uint64_t hash_batch(const Batch& batch) {
 
 struct MeasureState {
   using Reply = uint64_t;  // About the bytes of a snapshot, before compression.
+  std::optional<storage::CheckpointMetadata> base;  // Measures a delta instead, if the summaries give one.
 };
 
 struct QueryDamage {
@@ -120,18 +163,35 @@ struct FindTail {
   storage::CheckpointMetadata checkpoint;
 };
 
-// Refused for a peer that has only the backup key.
+// See storage/checkpoint/page_exchange.h for these two.
+struct DonatePages {
+  using Reply = storage::DonatedPages;
+  storage::CheckpointMetadata checkpoint;
+  std::vector<storage::PageNumber> numbers;  // Of up to kChunkBytes.
+};
+
+struct FindUnchangedPages {
+  using Reply = std::vector<storage::PageNumber>;
+  storage::CheckpointMetadata earlier_checkpoint;
+  std::vector<storage::PageNumber> numbers;
+};
+
 struct RunOperatorAction {
   using Reply = consensus::OperatorReply;
   consensus::OperatorAction action;
 };
 
 struct Request {
-  uint64_t copy_id = 0;  // Ignored by Open.
+  uint64_t copy_id = 0;  // Ignored by Open and OpenDelta.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
-               QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction>
+               QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction, OpenDelta, ComparePages, ReadFreePages,
+      DonatePages, FindUnchangedPages>
       body;
 };
+
+// A peer that has only the backup key may send no others.
+using BackupRequests = boost::mp11::mp_list<Open, OpenDelta, ReadPages, ReadFreePages, ExportRecords, ReadRecordFile, Close, Describe,
+  ReadLog, QueryDamage, PollReadIndex>;
 
 constexpr size_t kChunkBytes = kMiB;
 

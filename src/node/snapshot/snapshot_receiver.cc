@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "execution/replica.h"
+#include "node/snapshot/state_delta.h"
 #include "storage/records/record_data_file.h"
 
 namespace quorate::node {
@@ -21,26 +22,48 @@ constexpr int kMaxRoundCount = 3;
 
 }  // namespace
 
-Index SnapshotReceiver::receive_snapshot(bool prefetches_records) {
+storage::CheckpointMetadata SnapshotReceiver::receive_snapshot() {
+  return receive_snapshot({});
+}
+
+storage::CheckpointMetadata SnapshotReceiver::receive_snapshot(const Options& options) {
   const uint64_t copy_id = client_.open_session(/*discards_session=*/false);
   file_system_.create_directory(directory_);
+  fs::remove_all(directory_ / kPageDeltaDirectoryName);
   storage::DatabaseCopyTarget target(file_system_, directory_ / execution::kPagesDirectoryName, copy_id);
+  return receive_state(target, options);
+}
+
+storage::CheckpointMetadata SnapshotReceiver::receive_delta(const protocol::OpenDelta::Session& session,
+                                                            const Options& options) {
+  file_system_.create_directory(directory_);
+  fs::remove_all(directory_ / execution::kPagesDirectoryName);
+  storage::DatabaseCopyTarget target(file_system_, directory_ / kPageDeltaDirectoryName, session.copy_id, session.base);
+  return receive_state(target, options);
+}
+
+storage::CheckpointMetadata SnapshotReceiver::receive_state(storage::DatabaseCopyTarget& target, const Options& options) {
   // File names identify contents only within one session.
   if (target.get_next_sequence_number() == 0) fs::remove_all(get_records_path());
   fs::create_directory(get_records_path());
-  if (prefetches_records) receive_records();
+  if (options.prefetches_records) receive_records(std::nullopt);
 
-  Index index;
-  for (int round_count = 1; !target.is_complete(); ++round_count) {
+  for (int round_count = 1;; ++round_count) {
     const storage::DatabaseChunk last_chunk = receive_pages(target);
-    index = last_chunk.manifest->metadata.position.index;
+    const storage::CheckpointManifest& manifest = *last_chunk.manifest;
     const TimePoint records_started_at = Clock::now();
-    receive_records();
-    if (Clock::now() - records_started_at < kMaxFinalRoundDuration || round_count >= kMaxRoundCount)
-      target.write_chunk(last_chunk);
+    receive_records(manifest.metadata.position.index);
+    if (Clock::now() - records_started_at >= kMaxFinalRoundDuration && round_count < kMaxRoundCount) continue;
+    min_index_ = std::max(min_index_, options.get_final_min_index());
+    if (manifest.metadata.position.index < min_index_) continue;
+    if (options.on_damaged_pages && !target.get_damaged_pages().is_empty()) {
+      options.on_damaged_pages({manifest.checkpoint_number, manifest.metadata,
+                                {manifest.page_count, storage::PageSet::deserialize(manifest.free_pages)}}, target);
+    }
+    if (!target.write_chunk(last_chunk)) continue;
+    file_system_.flush_directory(directory_);
+    return manifest.metadata;
   }
-  file_system_.flush_directory(directory_);
-  return index;
 }
 
 void SnapshotReceiver::receive_page_store() {
@@ -57,12 +80,15 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
       replies.push_back(client_.send_request(
           protocol::ReadPages{target.get_next_sequence_number() + replies.size(), min_index_}));
     }
-    auto [is_in_window, chunk, spooled_index] =
+    auto [is_in_window, chunk, spooled_index, free_page_bytes] =
         client_.wait_for_reply<protocol::ReadPages>(std::move(replies.front()));
     replies.pop_front();
     // The master trims its log up to its own checkpoint, which may be later than the source's.
     client_.report_needed_log(spooled_index.value_or(min_index_));
-    if (chunk && chunk->manifest) return std::move(*chunk);
+    if (chunk && chunk->manifest) {
+ receive_free_pages(*chunk->manifest, free_page_bytes);
+ return std::move(*chunk);
+}
     if (chunk) {
       if (!chunk->damaged_pages.empty() && !client_.accepts_damaged_pages()) {
         throw DamagedSourceError(
@@ -79,8 +105,14 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
   }
 }
 
-void SnapshotReceiver::receive_records() {
-  const std::vector<protocol::RecordFile> files = client_.call_source(protocol::ExportRecords{});
+void SnapshotReceiver::receive_free_pages(storage::CheckpointManifest& manifest, uint64_t size_bytes) {
+  std::string& bytes = manifest.free_pages;
+  while (bytes.size() < size_bytes)
+    bytes += client_.call_source(protocol::ReadFreePages{manifest.checkpoint_number, bytes.size()});
+}
+
+void SnapshotReceiver::receive_records(std::optional<Index> index) {
+  const std::vector<protocol::RecordFile> files = client_.call_source(protocol::ExportRecords{index});
   // RocksDB's data files never change. All others are small, and are received again.
   for (const std::string& name : file_system_.list_directory(get_records_path())) {
     const bool is_current = storage::is_record_data_file(name) &&

@@ -6,6 +6,7 @@
 #include "node/format_versions.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_data_file.h"
+#include "storage/records/record_delta.h"
 #include "transport/transport.h"
 
 namespace quorate::node {
@@ -20,10 +21,25 @@ constexpr Duration kMaxCheckpointStall = std::chrono::seconds(10);
 // Long enough for the receiver to choose another source.
 constexpr Duration kStallReportDuration = std::chrono::seconds(15);
 
+// Whether the delta that was opened for `session_base` also serves a receiver that now has `base`.
+bool can_resume_delta(const protocol::DeltaBase& session_base, const protocol::DeltaBase& base) {
+  if (session_base.may_have_diverged != base.may_have_diverged ||
+      session_base.needs_all_records != base.needs_all_records)
+    return false;
+  if (!session_base.fixed_checkpoint_number)
+    return storage::is_page_ancestor(session_base.checkpoint, base.checkpoint);
+  return encode(session_base) == encode(base);
+}
+
+// The receiver checks the history of the last chunk itself. Until then, this node's checkpoint may be the older.
+bool can_use_summaries(const storage::CheckpointMetadata& own, const storage::CheckpointMetadata& base) {
+  return storage::is_page_ancestor(base, own) || storage::is_page_ancestor(own, base);
+}
+
 }  // namespace
 
-SnapshotSource::Session::Session(storage::PageStore& store, fs::path path)
-    : pages(store, protocol::kChunkBytes, path.string() + ".spool"), export_path(std::move(path)) {}
+SnapshotSource::Session::Session(storage::PageStore& store, fs::path path, std::optional<protocol::DeltaBase> base)
+    : pages(store, protocol::kChunkBytes, base.has_value(), path.string() + ".spool"), delta_base(std::move(base)), export_path(std::move(path)) {}
 
 SnapshotSource::Session::~Session() {
   std::error_code ignored;  // The next start removes what is left.
@@ -44,7 +60,11 @@ std::optional<typename Body::Reply> SnapshotSource::answer_peer(NodeId peer, uin
 std::string SnapshotSource::answer_request(NodeId peer, std::string_view encoded_request) {
   const auto request = decode<protocol::Request>(encoded_request);
   return compress(std::visit(
-      [&](const auto& body) { return encode(answer_peer(peer, request.copy_id, body)); }, request.body));
+      [&]<typename Body>(const Body& body) {
+        const bool is_allowed = boost::mp11::mp_contains<protocol::BackupRequests, Body>::value ||
+                                !transport::has_only_backup_key(peer);
+        return encode(is_allowed ? answer_peer(peer, request.copy_id, body) : std::nullopt);
+      }, request.body));
 }
 
 void SnapshotSource::close_idle_sessions() {
@@ -58,12 +78,74 @@ void SnapshotSource::close_idle_sessions() {
   });
 }
 
-std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open& request) {
-  if (request.discards_session) sessions_.erase(peer);
+SnapshotSource::Session& SnapshotSource::add_session(NodeId peer, std::optional<protocol::DeltaBase> delta_base) {
+  sessions_.erase(peer);
   const fs::path export_path = directory_.get_outgoing_path() / std::to_string(peer.value);
-  Session& session = sessions_.try_emplace(peer, replica_.get_pages(), export_path).first->second;
+  return sessions_.try_emplace(peer, replica_.get_pages(), export_path, std::move(delta_base)).first->second;
+}
+
+std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open& request) {
+  const auto found = sessions_.find(peer);
+  const bool resumes = !request.discards_session && found != sessions_.end() && !found->second.delta_base;
+  Session& session = resumes ? found->second : add_session(peer, std::nullopt);
   session.last_used_at = Clock::now();
   return session.pages.get_copy_id();
+}
+
+std::optional<protocol::OpenDelta::Reply> SnapshotSource::answer_peer(NodeId peer, uint64_t,
+                                                                      const protocol::OpenDelta& request) {
+  const auto found = sessions_.find(peer);
+  const bool resumes = !request.discards_session && found != sessions_.end() && found->second.delta_base &&
+                       can_resume_delta(*found->second.delta_base, request.base);
+  Session* session = resumes ? &found->second : start_delta(peer, request.base);
+  if (session == nullptr) return std::make_optional<protocol::OpenDelta::Reply>();
+  session->last_used_at = Clock::now();
+  const storage::PageNumber end = replica_.get_pages().get_file().get_checkpoint()->layout.page_count + 1;
+  storage::PageSet added_pages;
+  for (const storage::PageRange& range : request.added_pages)
+    added_pages.insert({range.begin, std::min(range.end, end)});
+  session->pages.add_pages(added_pages);
+  const protocol::DeltaBase& base = *session->delta_base;
+  return protocol::OpenDelta::Session{session->pages.get_copy_id(), {base.checkpoint, base.fixed_checkpoint_number},
+                                      session->next_compared_page, session->pages.get_remaining_bytes()};
+}
+
+// Returns null if only a full copy serves `base`, and then keeps a session for one.
+SnapshotSource::Session* SnapshotSource::start_delta(NodeId peer, protocol::DeltaBase base) {
+  storage::DatabaseFile& file = replica_.get_pages().get_file();
+  const auto checkpoint = file.get_checkpoint();
+  if (base.checkpoint.layout_id != replica_.get_layout_id()) return nullptr;
+  const Index base_index = base.checkpoint.position.index;
+  if (!base.may_have_diverged && can_use_summaries(checkpoint->metadata, base.checkpoint) &&
+      base_index >= checkpoint->summaries.start_index) {
+    protocol::DeltaBase summarized_base = base;
+    summarized_base.fixed_checkpoint_number.reset();
+    // The session comes first, since it gets the pages of every checkpoint that ends after it.
+    Session& session = add_session(peer, std::move(summarized_base));
+    if (const std::optional<storage::PageSet> pages = file.find_pages_written_after(base_index)) {
+      session.pages.add_pages(*pages);
+      return &session;
+    }
+    sessions_.erase(peer);
+  }
+  if (!base.fixed_checkpoint_number) return nullptr;
+  Session& session = add_session(peer, base);
+  const storage::PageNumber page_count = file.get_checkpoint()->layout.page_count;
+  if (base.page_count < page_count) session.pages.add_pages(storage::PageSet({{base.page_count + 1, page_count + 1}}));
+  return &session;
+}
+
+std::optional<storage::DonatedPages> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::DonatePages& request) {
+  std::vector<storage::PageNumber> numbers = request.numbers;
+  std::erase_if(numbers, [damage = storage::get_damage()](storage::PageNumber number) {
+    return damage.differing_pages.contains(number);
+  });
+  return storage::donate_pages(replica_.get_pages().get_file(), request.checkpoint, std::move(numbers));
+}
+
+std::optional<std::vector<storage::PageNumber>> SnapshotSource::answer_peer(
+    NodeId, uint64_t, const protocol::FindUnchangedPages& request) {
+  return storage::find_unchanged_pages(replica_.get_pages().get_file(), request.earlier_checkpoint, request.numbers);
 }
 
 std::optional<protocol::SourceState> SnapshotSource::answer_peer(NodeId, uint64_t,
@@ -94,8 +176,13 @@ std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint
   return reply;
 }
 
-std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::MeasureState&) {
-  const storage::PageStore& pages = replica_.get_pages();
+std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::MeasureState& request) {
+  storage::PageStore& pages = replica_.get_pages();
+  const auto checkpoint = pages.get_file().get_checkpoint();
+  if (request.base && can_use_summaries(checkpoint->metadata, *request.base)) {
+    if (const auto page_count = storage::estimate_pages_written_after(checkpoint->summaries, request.base->position.index))
+      return std::min(*page_count * storage::kPageBytes, pages.get_file_bytes()) + pages.get_dirty_bytes();
+  }
   return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_request_bytes();
 }
 
@@ -133,8 +220,7 @@ std::optional<TailReport> SnapshotSource::answer_peer(NodeId, uint64_t, const pr
 }
 
 std::optional<consensus::OperatorReply> SnapshotSource::answer_peer(
-    NodeId peer, uint64_t, const protocol::RunOperatorAction& request) {
-  if (transport::has_only_backup_key(peer)) return std::nullopt;
+    NodeId, uint64_t, const protocol::RunOperatorAction& request) {
   consensus::OperatorReply reply;
   visit_core_([&](consensus::Core& core) { reply = core.run_operator_action(request.action); });
   return reply;
@@ -169,11 +255,11 @@ std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
     Session& session, const protocol::ReadPages& request) {
   if (!session.pages.can_read_chunk(request.sequence_number)) return {{.is_in_window = false}};
   std::optional<storage::DatabaseChunk> chunk =
-      session.pages.read_chunk(request.sequence_number, request.min_index);
-  if (chunk && chunk->manifest && chunk->manifest->metadata.position.index < request.min_index) {
-    replica_.get_checkpointer().request_checkpoint();
-    chunk.reset();
-  }
+      session.pages.read_chunk(request.sequence_number, [&](const storage::CheckpointMetadata& checkpoint) {
+        if (checkpoint.position.index >= request.min_index && export_records(session, checkpoint)) return true;
+        replica_.get_checkpointer().request_checkpoint();
+        return false;
+      });
   if (chunk) session.waiting_since.reset();
   if (!chunk && has_stalled_checkpoint(session)) {
     stalled_until_ = Clock::now() + kStallReportDuration;
@@ -181,7 +267,35 @@ std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
   }
   const std::optional<Index> spooled_index = session.pages.get_spooled_index();
   if (spooled_index) log_.retain_batches_after(*spooled_index);
-  return {{.chunk = std::move(chunk), .spooled_index = spooled_index}};
+  protocol::ReadPages::Reply reply{.chunk = std::move(chunk), .spooled_index = spooled_index};
+  if (reply.chunk && reply.chunk->manifest) {
+    session.last_manifest = {.checkpoint_number = reply.chunk->manifest->checkpoint_number,
+                             .free_pages = std::exchange(reply.chunk->manifest->free_pages, {})};
+    reply.free_page_bytes = session.last_manifest->free_pages.size();
+  }
+  return reply;
+}
+
+std::optional<std::string> SnapshotSource::handle_operation(Session& session, const protocol::ReadFreePages& request) {
+  const std::optional<storage::CheckpointManifest>& manifest = session.last_manifest;
+  if (!manifest || manifest->checkpoint_number != request.checkpoint_number ||
+      request.offset >= manifest->free_pages.size())
+    return std::nullopt;
+  return manifest->free_pages.substr(request.offset, protocol::kChunkBytes);
+}
+
+std::optional<bool> SnapshotSource::handle_operation(Session& session, const protocol::ComparePages& request) {
+  if (request.first_number > session.next_compared_page) return std::nullopt;
+  const storage::PageRange range{request.first_number, static_cast<storage::PageNumber>(request.first_number + request.hashes.size())};
+  const std::vector<uint64_t> hashes = storage::hash_stored_pages(replica_.get_pages().get_file(), range);
+  storage::PageSet differing_pages;
+  for (size_t offset = 0; offset < hashes.size(); ++offset) {
+    if (hashes[offset] != request.hashes[offset] || hashes[offset] == storage::kUnknownPageHash)
+      differing_pages.insert(static_cast<storage::PageNumber>(range.begin + offset));
+  }
+  session.pages.add_pages(differing_pages);
+  session.next_compared_page = std::max(session.next_compared_page, range.end);
+  return true;
 }
 
 // A checkpoint that runs is always in some step, so a disk wait of zero means that none has started.
@@ -193,16 +307,32 @@ bool SnapshotSource::has_stalled_checkpoint(Session& session) {
   return true;
 }
 
-std::optional<std::vector<protocol::RecordFile>> SnapshotSource::handle_operation(
-    Session& session, const protocol::ExportRecords&) {
+// Returns false if the records have left `checkpoint`. With damaged ones, a copy still gets its pages.
+bool SnapshotSource::export_records(Session& session, const storage::CheckpointMetadata& checkpoint) {
+  const Index index = checkpoint.position.index;
+  if (session.exported_index == index) return true;
+  session.exported_index.reset();
   fs::remove_all(session.export_path);
   fs::create_directories(directory_.get_outgoing_path());
+  session.is_export_damaged = false;
   try {
-    replica_.get_record_store().export_to(session.export_path);
+    if (!replica_.get_record_store().export_checkpoint(index, session.export_path)) return false;
+    const std::optional<protocol::DeltaBase>& base = session.delta_base;
+    if (base && !base->needs_all_records && storage::is_ancestor(base->checkpoint, checkpoint))
+      storage::trim_record_export(session.export_path, base->checkpoint.position.index);
   } catch (const CorruptionError& error) {
     storage::report_damage(error);
-    return std::nullopt;
+    session.is_export_damaged = true;
   }
+  session.exported_index = index;
+  return true;
+}
+
+std::optional<std::vector<protocol::RecordFile>> SnapshotSource::handle_operation(
+    Session& session, const protocol::ExportRecords& request) {
+  if (!request.index && !export_records(session, replica_.get_pages().get_checkpoint_metadata()))
+    return std::vector<protocol::RecordFile>();
+  if (session.is_export_damaged || (request.index && request.index != session.exported_index)) return std::nullopt;
   std::vector<protocol::RecordFile> files;
   for (const fs::directory_entry& entry : fs::directory_iterator(session.export_path)) {
     files.push_back({entry.path().filename(), entry.file_size()});

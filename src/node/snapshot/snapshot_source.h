@@ -37,11 +37,17 @@ class SnapshotSource {
 
  private:
   struct Session {
-    Session(storage::PageStore& store, std::filesystem::path path);
+    Session(storage::PageStore& store, std::filesystem::path path, std::optional<snapshot_protocol::DeltaBase> base);
     ~Session();
 
     storage::SpooledCopySource pages;
+    // Of a delta. Its `fixed_checkpoint_number` is set only if the pages are compared.
+    const std::optional<snapshot_protocol::DeltaBase> delta_base;
+    storage::PageNumber next_compared_page = 1;
+    std::optional<storage::CheckpointManifest> last_manifest;  // Has only the number and the free pages.
     const std::filesystem::path export_path;
+    std::optional<Index> exported_index;
+    bool is_export_damaged = false;
     std::set<std::string> verified_file_names;
     TimePoint last_used_at;
     std::optional<TimePoint> waiting_since;  // For a checkpoint that has not started.
@@ -55,25 +61,32 @@ class SnapshotSource {
   template <typename Body>
   std::optional<typename Body::Reply> answer_peer(NodeId peer, uint64_t copy_id, const Body& request);
   std::optional<uint64_t> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::Open& request);
+  std::optional<snapshot_protocol::OpenDelta::Reply> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::OpenDelta& request);
+  std::optional<storage::DonatedPages> answer_peer(NodeId, uint64_t, const snapshot_protocol::DonatePages& request);
+  std::optional<std::vector<storage::PageNumber>> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindUnchangedPages& request);
   std::optional<snapshot_protocol::SourceState> answer_peer(NodeId, uint64_t,
                                                             const snapshot_protocol::Describe&);
   std::optional<snapshot_protocol::ReadLog::Reply> answer_peer(NodeId, uint64_t,
                                                                const snapshot_protocol::ReadLog& request);
-  std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState&);
+  std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState& request);
   std::optional<snapshot_protocol::QueryDamage::Reply> answer_peer(NodeId, uint64_t,
                                                                    const snapshot_protocol::QueryDamage&);
   std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::RetainLog& request);
   std::optional<Index> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::PollReadIndex& request);
   std::optional<TailReport> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindTail& request);
-  std::optional<consensus::OperatorReply> answer_peer(NodeId peer, uint64_t,
-                                                      const snapshot_protocol::RunOperatorAction& request);
+  std::optional<consensus::OperatorReply> answer_peer(NodeId, uint64_t, const snapshot_protocol::RunOperatorAction& request);
   snapshot_protocol::SourceState describe_state() const;
+  Session& add_session(NodeId peer, std::optional<snapshot_protocol::DeltaBase> delta_base);
+  Session* start_delta(NodeId peer, snapshot_protocol::DeltaBase base);
   bool has_stalled_checkpoint(Session& session);
+  bool export_records(Session& session, const storage::CheckpointMetadata& checkpoint);
 
   std::optional<snapshot_protocol::ReadPages::Reply> handle_operation(
       Session& session, const snapshot_protocol::ReadPages& request);
   std::optional<std::vector<snapshot_protocol::RecordFile>> handle_operation(
-      Session& session, const snapshot_protocol::ExportRecords&);
+      Session& session, const snapshot_protocol::ExportRecords& request);
+  std::optional<bool> handle_operation(Session& session, const snapshot_protocol::ComparePages& request);
+  static std::optional<std::string> handle_operation(Session& session, const snapshot_protocol::ReadFreePages& request);
   std::optional<std::string> handle_operation(Session& session,
                                               const snapshot_protocol::ReadRecordFile& request);
   static std::optional<bool> handle_operation(Session& session, const snapshot_protocol::Close&);

@@ -14,8 +14,8 @@ class SnapshotSpace {
   uint64_t get_required_bytes(uint64_t estimated_bytes) const;
   // The files of an unfinished transfer count as usable.
   uint64_t measure_usable_bytes() const;
-  // Call during a transfer. Throws TransferError if the next write may fill the disk.
-  void check_free_space();
+  // Call during a transfer. Throws TransferError if the next write, or `further_bytes`, may fill the disk.
+  void check_free_space(uint64_t further_bytes = 0);
 
  private:
   uint64_t get_free_bytes() const;

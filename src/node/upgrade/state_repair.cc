@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/snapshot/snapshot_merge.h"
 #include "node/snapshot/snapshot_receiver.h"
 #include "node/upgrade/log_fold.h"
 #include "node/upgrade/state_upgrade.h"
 #include "node/upgrade/stored_page_reader.h"
+#include "node/upgrade/tree_repair.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_database.h"
 

@@ -1,11 +1,16 @@
 #include "storage/checkpoint/checkpoint_manifest.h"
 
+#include <xxhash.h>
+
+#include <algorithm>
 #include <random>
 
 #include "base/codec.h"
 
 namespace quorate::storage {
 namespace {
+
+constexpr size_t kMaxMembershipMarkCount = 1024;
 
 struct Version1Manifest {
   uint32_t checkpoint_number;
@@ -39,6 +44,25 @@ Version3Manifest decode_earlier_manifest(const VersionedContents& file) {
 
 }  // namespace
 
+void CheckpointMetadata::set_membership(std::string encoded_batch) {
+  membership = std::move(encoded_batch);
+  if (membership_marks.size() == kMaxMembershipMarkCount) membership_marks.erase(membership_marks.begin());
+  membership_marks.push_back({position.index, XXH3_64bits(membership.data(), membership.size())});
+}
+
+// One master writes the whole log between two membership batches, and never replaces a batch of its own.
+bool is_ancestor(const CheckpointMetadata& earlier, const CheckpointMetadata& later) {
+  if (earlier.membership_marks.empty() || earlier.position.index > later.position.index) return false;
+  auto mark = std::ranges::find(later.membership_marks, earlier.membership_marks.back());
+  if (mark == later.membership_marks.end()) return false;
+  return ++mark == later.membership_marks.end() || mark->index > earlier.position.index;
+}
+
+bool is_page_ancestor(const CheckpointMetadata& earlier, const CheckpointMetadata& later) {
+  return earlier.layout_id != kUnknownLayoutId && earlier.layout_id == later.layout_id &&
+         is_ancestor(earlier, later);
+}
+
 LayoutId generate_layout_id() {
   thread_local std::mt19937_64 generator = [] {
     std::random_device device;
@@ -51,7 +75,7 @@ LayoutId generate_layout_id() {
 void write_manifest(FileSystem& file_system, const std::filesystem::path& directory,
                     const CheckpointManifest& manifest) {
   const std::filesystem::path path = directory / kManifestFileName;
-  const auto& [position, membership, semantics, layout_id] = manifest.metadata;
+  const auto& [position, membership, semantics, layout_id, membership_marks] = manifest.metadata;
   if (layout_id != kUnknownLayoutId)
     return write_checked_file(file_system, path, kPageStoreFormatVersion, encode(manifest));
   write_checked_file(
@@ -72,7 +96,8 @@ std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
            earlier.page_count,
            PageSet(earlier.free_ranges).serialize(),
            earlier.journal_page_count,
-           earlier.skipped_numbers}};
+           earlier.skipped_numbers,
+ {earlier.position.index}}};
 }
 
 }  // namespace quorate::storage

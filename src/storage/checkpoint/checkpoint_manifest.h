@@ -28,11 +28,40 @@ constexpr LayoutId kInitialLayoutId{1};
 // Returns a random ID that is neither of those.
 LayoutId generate_layout_id();
 
+// Identifies a membership batch. Every term starts with one, so these tell histories apart.
+struct MembershipMark {
+  Index index;
+  uint64_t hash = 0;
+
+  bool operator==(const MembershipMark&) const = default;
+};
+
 struct CheckpointMetadata {
+  // `encoded_batch` is the membership batch at `position`.
+  void set_membership(std::string encoded_batch);
+
   LogPosition position;
   std::string membership;  // Payload of the last membership batch at or before `position`.
   Semantics semantics;     // Under which the definitions and indexes are valid.
   LayoutId layout_id;
+  std::vector<MembershipMark> membership_marks;  // The latest ones, ascending.
+};
+
+// Whether the log that has led to `later` is known to pass through `earlier`.
+bool is_ancestor(const CheckpointMetadata& earlier, const CheckpointMetadata& later);
+// Whether, in addition, the pages of the two differ only where that log has written them.
+bool is_page_ancestor(const CheckpointMetadata& earlier, const CheckpointMetadata& later);
+
+// The files of change_summary.h.
+struct SummaryList {
+  struct Entry {
+    uint64_t file_id = 0;
+    Index last_write_index;
+    uint64_t page_count = 0;
+  };
+
+  Index start_index;           // The entries have every write after it, up to the checkpoint.
+  std::vector<Entry> entries;  // Oldest first.
 };
 
 // Checkpoint numbers from `begin` up to, but not including, `end`.
@@ -52,6 +81,7 @@ struct CheckpointManifest {
   // Ascending. Each run of the store skips numbers before its first checkpoint. A page with such a number is
   // from another continuation of this history, as in a file copy of a running node.
   std::vector<CheckpointRange> skipped_numbers;
+  SummaryList summaries;
 };
 
 // With kUnknownLayoutId it writes version 3, which the upgrade program can read.

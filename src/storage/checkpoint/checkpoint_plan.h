@@ -20,6 +20,12 @@ struct FileLayout {
   void format_trunk(PageNumber trunk, PageSpan output) const;
   // False if nothing reads the page's contents.
   bool has_contents(PageNumber number) const;
+  // Whether the page holds data, which trunk pages do not.
+  bool is_in_use(PageNumber number) const;
+  std::vector<PageNumber> list_trunks() const;
+  // Turns `page` into the stored form of page `number`: seals it, after it has set the private fields of page
+  // 1, or has formatted a trunk page.
+  void finish_page(PageNumber number, uint32_t checkpoint_number, PageSpan page) const;
 
   PageNumber page_count = 0;
   PageSet free_pages;

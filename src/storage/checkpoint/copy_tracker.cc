@@ -14,18 +14,27 @@ bool CopyTracker::Copy::is_finishing() const {
   return has_passed_end && Clock::now() < last_progress_time + kCopyIdleTimeout;
 }
 
-void CopyTracker::add_copy(uint64_t copy_id) {
+void CopyTracker::add_copy(uint64_t copy_id, bool is_delta) {
   const std::scoped_lock lock(mutex_);
   const FileLayout& layout = checkpoint_->layout;
   boost::dynamic_bitset<>& pages = copies_[copy_id].remaining_pages;
-  pages.resize(layout.page_count + 1, true);
+  copies_[copy_id].is_delta = is_delta;
+  pages.resize(layout.page_count + 1, !is_delta);
+  if (is_delta) return;
   pages.reset(0);
   if (kLockBytePage <= layout.page_count) pages.reset(kLockBytePage);
   layout.free_pages.visit_ranges([&](PageRange range) { pages.reset(range.begin, range.end - range.begin); });
-  for (PageNumber trunk = layout.find_trunk(0); trunk != 0;
-       trunk = layout.find_trunk(trunk + FileLayout::kRegionPageCount)) {
-    pages.set(trunk);
-  }
+  for (const PageNumber trunk : layout.list_trunks()) pages.set(trunk);
+}
+
+void CopyTracker::add_pages(uint64_t copy_id, const PageSet& pages) {
+  const std::scoped_lock lock(mutex_);
+  boost::dynamic_bitset<>& remaining_pages = copies_.at(copy_id).remaining_pages;
+  pages.visit_ranges([&](PageRange range) {
+    for (PageNumber number = range.begin; number < range.end; ++number) {
+      if (checkpoint_->layout.is_in_use(number)) remaining_pages.set(number);
+    }
+  });
 }
 
 void CopyTracker::remove_copy(uint64_t copy_id) {
@@ -84,7 +93,7 @@ void CopyTracker::begin_checkpoint() {
   is_file_changing_ = true;
 }
 
-void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan) {
+void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan, std::span<const PageNumber> written) {
   const std::scoped_lock lock(mutex_);
   checkpoint_ = std::move(checkpoint);
   is_file_changing_ = false;
@@ -93,6 +102,12 @@ void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointP
     copy.round_count += copy.has_passed_end ? 1 : 0;
     copy.round_page_count = 0;
     copy.remaining_pages.resize(plan.layout.page_count + 1);
+    if (copy.is_delta) {
+      for (const PageNumber number : written) {
+        if (plan.layout.is_in_use(number)) copy.remaining_pages.set(number);
+      }
+      continue;
+    }
     for (const PageNumber number : plan.direct_pages) copy.remaining_pages.set(number);
     for (const PageNumber number : plan.journaled_pages) copy.remaining_pages.set(number);
   }

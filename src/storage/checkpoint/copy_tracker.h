@@ -21,7 +21,10 @@ class CopyTracker {
 
   explicit CopyTracker(CheckpointPointer checkpoint) : checkpoint_(std::move(checkpoint)) {}
 
-  void add_copy(uint64_t copy_id);
+  // A delta starts with no page, and never has freelist trunks.
+  void add_copy(uint64_t copy_id, bool is_delta);
+  // Ignores the pages that are not in use. If a later checkpoint uses them, it writes them.
+  void add_pages(uint64_t copy_id, const PageSet& pages);
   void remove_copy(uint64_t copy_id);
   // The caller reads the pages after this call. A checkpoint that writes one makes it remain again.
   Work take_pages(uint64_t copy_id, size_t max_page_count);
@@ -36,13 +39,15 @@ class CopyTracker {
   // rate since the last one. It may never finish unless the next one waits even when memory is short.
   bool has_starving_copy(Duration duration) const;
   void begin_checkpoint();
-  void end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan);
+  // `written` has the pages of `plan` whose data has changed.
+  void end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan, std::span<const PageNumber> written);
 
   size_t get_used_bytes() const;
 
  private:
   struct Copy {
     boost::dynamic_bitset<> remaining_pages;  // By page number.
+    bool is_delta = false;
     PageNumber last_taken_page = 0;
     bool has_passed_end = false;
     TimePoint last_progress_time;

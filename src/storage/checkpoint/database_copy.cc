@@ -44,10 +44,11 @@ std::vector<PageTrailer> verify_pages(std::string_view pages) {
 
 }  // namespace
 
-DatabaseCopySource::DatabaseCopySource(PageStore& store, size_t max_chunk_bytes)
+DatabaseCopySource::DatabaseCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta)
     : store_(store), copy_id_(make_copy_id()), max_chunk_page_count_(max_chunk_bytes / kPageBytes) {
   QUORATE_CHECK(max_chunk_page_count_ > 0);
-  store_.copies_.add_copy(copy_id_);
+  store_.copies_.add_copy(copy_id_, is_delta);
+  add_pages(PageSet({{kHeaderPage, kHeaderPage + 1}}));
   store_.update_external_bytes();
 }
 
@@ -74,6 +75,7 @@ std::optional<DatabaseChunk> DatabaseCopySource::read_chunk(uint64_t sequence_nu
     CopyTracker::Work work = store_.copies_.take_pages(copy_id_, max_chunk_page_count_);
     if (work.completed_checkpoint) {
       chunk.manifest = work.completed_checkpoint->make_manifest();
+      chunk.manifest->summaries = {chunk.manifest->metadata.position.index};
       return chunk;
     }
     if (work.ranges.empty()) return std::nullopt;
@@ -84,8 +86,7 @@ std::optional<DatabaseChunk> DatabaseCopySource::read_chunk(uint64_t sequence_nu
   const std::vector<PageRange>& ranges = window_[window_.size() - (next_sequence_number_ - sequence_number)];
   try {
     chunk.pages = read_pages(ranges);
-  } catch (const CorruptionError& error) {
-    report_damage(error);
+  } catch (const CorruptionError&) {
     read_intact_pages(ranges, chunk);
   }
   return chunk;
@@ -96,7 +97,8 @@ void DatabaseCopySource::read_intact_pages(const std::vector<PageRange>& ranges,
     for (PageNumber number = range.begin; number < range.end; ++number) {
       try {
         chunk.pages += read_pages({{number, number + 1}});
-      } catch (const CorruptionError&) {
+      } catch (const CorruptionError& error) {
+        report_damage(error);
         chunk.damaged_pages.push_back(number);
       }
     }
@@ -124,20 +126,23 @@ std::string DatabaseCopySource::read_pages(const std::vector<PageRange>& ranges)
 }
 
 DatabaseCopyTarget::DatabaseCopyTarget(FileSystem& file_system, std::filesystem::path directory,
-                                       uint64_t copy_id)
-    : file_system_(file_system), directory_(std::move(directory)) {
+                                       uint64_t copy_id, std::optional<PageDeltaBase> delta_base)
+    : file_system_(file_system), directory_(std::move(directory)), delta_base_(std::move(delta_base)) {
   file_system_.create_directory(directory_);
   if (const auto saved = read_checked_file(file_system_, directory_ / kProgressFileName, /*min_version=*/1,
-                                           kPageStoreFormatVersion)) {
+                                           kPageStoreFormatVersion); saved && saved->version == kPageStoreFormatVersion) {
     progress_ = decode<Progress>(saved->contents);
   }
   if (file_system_.has_file(directory_ / kManifestFileName)) {
     file_system_.remove_file(directory_ / kManifestFileName);
   }
-  database_ = file_system_.open_file(directory_ / kDatabaseFileName, Caching::kDirect);
+  database_ = file_system_.open_file(directory_ / (delta_base_ ? kDeltaPagesFileName : kDatabaseFileName), Caching::kDirect);
   file_system_.flush_directory(directory_);
   writer_ = std::make_unique<PageWriter>(*database_, skip_pacing);
-  if (progress_.copy_id == copy_id) return;
+  if (progress_.copy_id == copy_id) {
+ damaged_pages_ = PageSet::deserialize(progress_.damaged_pages);
+ return;
+}
   progress_ = {copy_id};
   write_progress();
   database_->resize(0);
@@ -173,7 +178,26 @@ void DatabaseCopyTarget::write_pages(std::string_view pages) {
     write_progress();
   }
   for (size_t index = 0; index < trailers.size(); ++index) {
-    std::ranges::copy(get_page(pages, index), writer_->add_page(trailers[index].number).begin());
+    copy_page(get_page(pages, index), add_page(trailers[index].number));
+  }
+  writer_->finish();
+}
+
+PageSpan DatabaseCopyTarget::add_page(PageNumber number) {
+  damaged_pages_.erase(number);
+  return writer_->add_page(delta_base_ ? ++progress_.delta_page_count : number);
+}
+
+// After a crash, the saved progress lists them as damaged again. If the source has rewritten one by then, a
+// later chunk has it.
+void DatabaseCopyTarget::restore_pages(const DatabaseFile::Checkpoint& checkpoint, std::span<const AlignedPage> pages) {
+  progress_.max_checkpoint_number = std::max(progress_.max_checkpoint_number, checkpoint.number);
+  write_progress();
+  for (const AlignedPage& page : pages) {
+    const PageNumber number = verify_page(page.bytes).value().number;
+    const PageSpan output = add_page(number);
+    copy_page(page.bytes, output);
+    checkpoint.layout.finish_page(number, checkpoint.number, output);
   }
   writer_->finish();
 }
@@ -183,19 +207,22 @@ void DatabaseCopyTarget::erase_pages(std::span<const PageNumber> numbers) {
     if (number == 0 || number > kMaxPageCount) {
       throw DecodeError(fmt::format("a database chunk names the invalid page {}", number));
     }
-    std::ranges::fill(writer_->add_page(number), 0);
+    damaged_pages_.insert(number);
+    if (!delta_base_) std::ranges::fill(writer_->add_page(number), 0);
   }
   writer_->finish();
 }
 
 void DatabaseCopyTarget::write_progress() {
+  progress_.damaged_pages = damaged_pages_.serialize();
   write_checked_file(file_system_, directory_ / kProgressFileName, kPageStoreFormatVersion,
                      encode(progress_));
 }
 
 void DatabaseCopyTarget::complete_copy(const CheckpointManifest& manifest) {
-  database_->resize(get_page_offset(manifest.page_count + 1));
+  database_->resize(get_page_offset((delta_base_ ? progress_.delta_page_count : manifest.page_count) + 1));
   database_->flush();
+  if (delta_base_) write_delta_description(file_system_, directory_, {*delta_base_, damaged_pages_.list_pages()});
   write_manifest(file_system_, directory_, manifest);
   file_system_.remove_file(directory_ / kProgressFileName);
   file_system_.flush_directory(directory_);

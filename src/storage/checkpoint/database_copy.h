@@ -1,6 +1,7 @@
-// Copies a live database to another directory, for catch-up by snapshot and for backups.
+// Copies a live database to another directory, for catch-up by snapshot and for backups. A *delta* has only the
+// pages that its receiver lacks: see page_delta.h.
 //
-// The source reads the whole file, then the pages that checkpoints have written meanwhile, until none
+// The source reads the whole file or those pages, then the pages that checkpoints have written meanwhile, until none
 // remains. The result is the source's last checkpoint at that moment. The copy pins no page version and
 // no log, and takes one bit of memory a page. Once it has read the file, it delays each checkpoint for
 // up to max_checkpoint_wait. When memory is short, only a copy that checkpoints keep overtaking, and that
@@ -13,6 +14,7 @@
 
 #include <deque>
 
+#include "storage/checkpoint/page_delta.h"
 #include "storage/pages/page_store.h"
 
 namespace quorate::storage {
@@ -34,11 +36,13 @@ class DatabaseCopySource {
   // How many of the latest chunks can be read again.
   static constexpr size_t kWindowChunkCount = 1024;
 
-  explicit DatabaseCopySource(PageStore& store, size_t max_chunk_bytes = kMiB);
+  // A delta starts with page 1.
+  explicit DatabaseCopySource(PageStore& store, size_t max_chunk_bytes = kMiB, bool is_delta = false);
   DatabaseCopySource(const DatabaseCopySource&) = delete;
   ~DatabaseCopySource();
 
   uint64_t get_copy_id() const { return copy_id_; }
+  void add_pages(const PageSet& pages) { store_.copies_.add_pages(copy_id_, pages); }
   uint64_t get_remaining_bytes() const;
   uint64_t get_next_sequence_number() const { return next_sequence_number_; }
   int get_round_count() const { return store_.copies_.get_round_count(copy_id_); }  // See CopyTracker.
@@ -64,35 +68,46 @@ class DatabaseCopySource {
 // Writes a copy into a directory that no PageStore has open. Not thread-safe.
 class DatabaseCopyTarget {
  public:
-  // Resumes if `directory` holds an unfinished copy with `copy_id`. Otherwise deletes its database.
-  DatabaseCopyTarget(FileSystem& file_system, std::filesystem::path directory, uint64_t copy_id);
+  // Resumes if `directory` holds an unfinished copy with `copy_id`. Otherwise deletes its pages. With
+  // `delta_base`, it writes a delta.
+  DatabaseCopyTarget(FileSystem& file_system, std::filesystem::path directory, uint64_t copy_id,
+                     std::optional<PageDeltaBase> delta_base = std::nullopt);
 
   uint64_t get_next_sequence_number() const { return progress_.next_sequence_number; }
-  // Once true, a PageStore can open the directory, or its kDatabaseFileName and kManifestFileName moved
-  // elsewhere. Plain SQLite can open the former.
+  // Those whose last version from the source was damaged.
+  const PageSet& get_damaged_pages() const { return damaged_pages_; }
+  // Once true, a PageStore and plain SQLite can open a full copy, and apply_page_delta takes a delta.
   bool is_complete() const { return is_complete_; }
 
   // Writes `chunk` durably. Returns false, with no effect, if it is not the next one. Throws DecodeError
   // if it is damaged, and StorageError.
   bool write_chunk(const DatabaseChunk& chunk);
+  // Replaces damaged pages with `pages`, which are their contents at the last chunk, and carry their numbers.
+  // Call it just before that chunk is written.
+  void restore_pages(const DatabaseFile::Checkpoint& checkpoint, std::span<const AlignedPage> pages);
 
  private:
   struct Progress {
     uint64_t copy_id = 0;
     uint64_t next_sequence_number = 0;
     uint32_t max_checkpoint_number = 0;  // Of the pages written.
+    PageNumber delta_page_count = 0;
+    std::string damaged_pages;  // A serialized PageSet.
   };
 
   void write_pages(std::string_view pages);
+  PageSpan add_page(PageNumber number);
   void erase_pages(std::span<const PageNumber> numbers);
   void write_progress();
   void complete_copy(const CheckpointManifest& manifest);
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;
-  std::unique_ptr<File> database_;
+  const std::optional<PageDeltaBase> delta_base_;
+  std::unique_ptr<File> database_;  // Or the delta's pages.
   std::unique_ptr<PageWriter> writer_;
   Progress progress_;
+  PageSet damaged_pages_;
   bool is_complete_ = false;
 };
 

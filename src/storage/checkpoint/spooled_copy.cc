@@ -16,8 +16,8 @@ constexpr uint64_t kMaxSpooledBytesPerFileByte = 2;
 
 }  // namespace
 
-SpooledCopySource::SpooledCopySource(PageStore& store, size_t max_chunk_bytes, fs::path spool_path)
-    : store_(store), live_(store, max_chunk_bytes), spool_path_(std::move(spool_path)) {}
+SpooledCopySource::SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta, fs::path spool_path)
+    : store_(store), live_(store, max_chunk_bytes, is_delta), spool_path_(std::move(spool_path)) {}
 
 SpooledCopySource::~SpooledCopySource() {
   std::error_code ignored;
@@ -33,18 +33,18 @@ bool SpooledCopySource::is_spooled(uint64_t sequence_number) const {
   return sequence_number < next_number && next_number - sequence_number < offsets_.size();
 }
 
-std::optional<DatabaseChunk> SpooledCopySource::read_chunk(uint64_t sequence_number, Index min_index) {
+std::optional<DatabaseChunk> SpooledCopySource::read_chunk(uint64_t sequence_number, EndCondition can_end) {
   if (sequence_number == live_.get_next_sequence_number()) {
     // If the target asks again, it has rejected the last chunk.
     if (last_chunk_) return std::exchange(last_chunk_, std::nullopt);
     offsets_ = {0};
     spooled_index_.reset();
   }
-  if (!spooled_index_ && live_.get_round_count() >= kRoundsBeforeSpooling) read_ahead(min_index);
+  if (!spooled_index_ && live_.get_round_count() >= kRoundsBeforeSpooling) read_ahead(can_end);
   if (!is_spooled(sequence_number)) {
     if (last_chunk_ && sequence_number == live_.get_next_sequence_number())
       return std::exchange(last_chunk_, std::nullopt);
-    return live_.read_chunk(sequence_number);
+    return read_live_chunk(sequence_number, can_end);
   }
   const auto end =
       offsets_.end() - static_cast<ptrdiff_t>(live_.get_next_sequence_number() - sequence_number);
@@ -53,7 +53,19 @@ std::optional<DatabaseChunk> SpooledCopySource::read_chunk(uint64_t sequence_num
   return decode<DatabaseChunk>(bytes);
 }
 
-void SpooledCopySource::read_ahead(Index min_index) {
+void SpooledCopySource::add_pages(const PageSet& pages) {
+  if (pages.is_empty()) return;
+  live_.add_pages(pages);
+  last_chunk_.reset();
+  spooled_index_.reset();
+}
+
+std::optional<DatabaseChunk> SpooledCopySource::read_live_chunk(uint64_t sequence_number, EndCondition can_end) {
+  std::optional<DatabaseChunk> chunk = live_.read_chunk(sequence_number);
+  return chunk && chunk->manifest && !can_end(chunk->manifest->metadata) ? std::nullopt : std::move(chunk);
+}
+
+void SpooledCopySource::read_ahead(EndCondition can_end) {
   if (!spool_) {
     get_posix_file_system().create_directory(spool_path_.parent_path());
     spool_ = get_posix_file_system().open_file(spool_path_, Caching::kBuffered);
@@ -65,10 +77,9 @@ void SpooledCopySource::read_ahead(Index min_index) {
             fs::space(spool_path_).available) {
       return;
     }
-    std::optional<DatabaseChunk> chunk = live_.read_chunk(live_.get_next_sequence_number());
+    std::optional<DatabaseChunk> chunk = read_live_chunk(live_.get_next_sequence_number(), can_end);
     if (!chunk) return;
     if (chunk->manifest) {
-      if (chunk->manifest->metadata.position.index < min_index) return;
       spooled_index_ = chunk->manifest->metadata.position.index;
       last_chunk_ = std::move(chunk);
       return;

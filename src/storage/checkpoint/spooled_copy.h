@@ -10,20 +10,25 @@ namespace quorate::storage {
 // Has the contract of DatabaseCopySource. Not thread-safe.
 class SpooledCopySource {
  public:
+  // Is called as soon as the copy could end at a checkpoint. If it returns false, the copy goes on.
+  using EndCondition = absl::FunctionRef<bool(const CheckpointMetadata&)>;
+
   // `spool_path` is created when needed, and removed by the destructor.
-  SpooledCopySource(PageStore& store, size_t max_chunk_bytes, std::filesystem::path spool_path);
+  SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta, std::filesystem::path spool_path);
   ~SpooledCopySource();
 
   uint64_t get_copy_id() const { return live_.get_copy_id(); }
   bool can_read_chunk(uint64_t sequence_number) const;
-  // Spools no last chunk below `min_index`.
-  std::optional<DatabaseChunk> read_chunk(uint64_t sequence_number, Index min_index);
+  std::optional<DatabaseChunk> read_chunk(uint64_t sequence_number, EndCondition can_end);
+  void add_pages(const PageSet& pages);
+  uint64_t get_remaining_bytes() const { return live_.get_remaining_bytes(); }
   // The checkpoint at which the spool ends, once it does.
   std::optional<Index> get_spooled_index() const { return spooled_index_; }
 
  private:
   bool is_spooled(uint64_t sequence_number) const;
-  void read_ahead(Index min_index);
+  std::optional<DatabaseChunk> read_live_chunk(uint64_t sequence_number, EndCondition can_end);
+  void read_ahead(EndCondition can_end);
 
   PageStore& store_;
   DatabaseCopySource live_;

@@ -32,7 +32,7 @@ PageSet& PageSet::operator=(PageSet other) noexcept {
 PageSet PageSet::deserialize(std::string_view bytes) {
   if (bytes.empty()) return {};
   roaring_bitmap_t* bitmap = roaring_bitmap_portable_deserialize_safe(bytes.data(), bytes.size());
-  if (bitmap == nullptr) throw DecodeError("the set of free pages is malformed");
+  if (bitmap == nullptr) throw DecodeError("a set of pages is malformed");
   PageSet pages(bitmap);
   roaring_bitmap_remove_run_compression(bitmap);
   return pages;
@@ -48,6 +48,17 @@ std::string PageSet::serialize() const {
 
 void PageSet::insert(PageRange range) {
   for (PageNumber number = range.begin; number < range.end; ++number) insert(number);
+}
+
+void PageSet::insert(const PageSet& other) {
+  roaring_bitmap_or_inplace(bitmap_.get(), other.bitmap_.get());
+  roaring_bitmap_remove_run_compression(bitmap_.get());
+  page_count_ = roaring_bitmap_get_cardinality(bitmap_.get());
+}
+
+void PageSet::erase(const PageSet& other) {
+  roaring_bitmap_andnot_inplace(bitmap_.get(), other.bitmap_.get());
+  page_count_ = roaring_bitmap_get_cardinality(bitmap_.get());
 }
 
 bool PageSet::insert(PageNumber number) {
@@ -82,6 +93,17 @@ std::optional<PageNumber> PageSet::find_before(PageNumber number) const {
   if (iterator.current_value < number) return iterator.current_value;
   roaring_move_uint32_iterator_equalorlarger(&iterator, number);
   return roaring_previous_uint32_iterator(&iterator) ? std::optional(iterator.current_value) : std::nullopt;
+}
+
+std::vector<PageNumber> PageSet::list_pages(PageNumber first_number, size_t max_count) const {
+  std::vector<PageNumber> numbers;
+  roaring_uint32_iterator_t iterator;
+  roaring_init_iterator(bitmap_.get(), &iterator);
+  if (iterator.has_value && iterator.current_value < first_number)
+    roaring_move_uint32_iterator_equalorlarger(&iterator, first_number);
+  for (; iterator.has_value && numbers.size() < max_count; roaring_advance_uint32_iterator(&iterator))
+    numbers.push_back(iterator.current_value);
+  return numbers;
 }
 
 size_t PageSet::get_used_bytes() const {

@@ -37,6 +37,8 @@ class PageSet {
   std::string serialize() const;
 
   void insert(PageRange range);
+  void insert(const PageSet& other);
+  void erase(const PageSet& other);
   // Each returns whether the set has changed.
   bool insert(PageNumber number);
   bool erase(PageNumber number);
@@ -46,6 +48,9 @@ class PageSet {
   std::optional<PageNumber> find_before(PageNumber number) const;
 
   size_t get_page_count() const { return page_count_; }
+  bool is_empty() const { return page_count_ == 0; }
+  // Returns up to `max_count` members from `first_number` on, in ascending order.
+  std::vector<PageNumber> list_pages(PageNumber first_number = 0, size_t max_count = SIZE_MAX) const;
   size_t get_used_bytes() const;
   // Both give the maximal ranges in ascending order.
   void visit_ranges(absl::FunctionRef<void(PageRange)> visitor) const;

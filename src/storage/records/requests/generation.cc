@@ -60,6 +60,7 @@ void concatenate_files(const FileLocation& location, Generation& generation, siz
     const RecordFileEntry& input = entries[position];
     writer.add_file(*generation.files[position]);
     output.record_count += input.record_count;
+    output.last_index = std::max(output.last_index, input.last_index);
     output.expiry.last_ms = std::max(output.expiry.last_ms, input.expiry.last_ms);
     times.push_back({input.expiry.due_ms, input.record_count});
   }
@@ -122,6 +123,7 @@ GenerationWriter::GenerationWriter(const FileLocation& location, uint64_t hash_s
 
 void GenerationWriter::add_write(const RequestWrite& write, std::optional<int64_t> time_ms) {
   entries_.push_back({hash_key(write.key, hash_seed_), blocks_.add_write(write)});
+  last_index_ = std::max(last_index_, write.index);
   if (time_ms) times_.push_back({*time_ms});
 }
 
@@ -135,7 +137,7 @@ Generation GenerationWriter::finish_index(uint64_t address) {
   for (const IndexEntry& entry : sort_entries(entries_))
     writer.add_entry({entry.hash, address + entry.address});
   Generation generation{.index = writer.finish_file(), .files = {file_}};
-  RecordFileEntry file{file_->get_name(), address, entries_.size()};
+  RecordFileEntry file{file_->get_name(), address, entries_.size(), {}, last_index_};
   if (!times_.empty()) {
     file.expiry.due_ms = find_due_time_ms(times_);
     file.expiry.last_ms = std::ranges::max(times_, {}, &WeightedTime::time_ms).time_ms;

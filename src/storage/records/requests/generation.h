@@ -49,6 +49,7 @@ class GenerationWriter {
   BlockWriter blocks_;
   std::shared_ptr<ImmutableFile> file_;
   std::vector<IndexEntry> entries_;  // With offsets in place of addresses.
+  Index last_index_;
   std::vector<WeightedTime> times_;
 };
 

@@ -18,6 +18,7 @@ struct RecordFileEntry {
   uint64_t address = 0;  // Of its first byte.
   uint64_t record_count = 0;
   ExpiryTimes expiry;
+  Index last_index;  // Of its records.
 
   uint64_t get_end_address() const { return address + name.page_count * kFilePayloadBytes; }
 };

@@ -1,17 +1,33 @@
-#include "storage/checkpoint/page_repair.h"
+#include "node/upgrade/tree_repair.h"
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <sqlite3.h>
 
 #include <boost/dynamic_bitset.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
 #include "base/error.h"
+#include "execution/replica.h"
 #include "storage/pages/page_links.h"
 
-namespace quorate::storage {
+namespace quorate::node {
 namespace {
+
+using storage::AlignedPage;
+using storage::DatabaseFile;
+using storage::kHeaderPage;
+using storage::PageLinks;
+using storage::PageNumber;
+using storage::PageReference;
+using storage::PageSpan;
+
+// The root pages of one table or index.
+struct RootPair {
+  PageNumber target = 0;
+  PageNumber donor = 0;  // 0 if it is unknown.
+};
 
 // Each takes about 40 bytes of memory.
 constexpr size_t kMaxCopiedPageCount = size_t{1} << 20;
@@ -21,7 +37,7 @@ std::optional<PageLinks> read_links(DatabaseFile& file, PageReference reference)
   try {
     AlignedPage page{};
     file.read_pages(reference.number, page.bytes);
-    return parse_page_links(page.bytes, reference);
+    return storage::parse_page_links(page.bytes, reference);
   } catch (const CorruptionError&) {
     return std::nullopt;
   }
@@ -57,14 +73,11 @@ class PageRepair {
     std::vector<PageNumber> written;
     written.reserve(sources_.size());
     for (const auto& [number, source] : sources_) written.push_back(number);
-    const CheckpointPlan plan =
+    const storage::CheckpointPlan plan =
         plan_checkpoint(checkpoint_->layout, written, list_freed_pages(), [](PageNumber) { return false; });
-    CheckpointMetadata metadata = checkpoint_->metadata;
-    if (metadata.layout_id != kUnknownLayoutId) metadata.layout_id = generate_layout_id();
-    target_.commit_checkpoint(
-        std::move(metadata), plan,
-        [this](PageNumber number, PageSpan output) { format_page(number, output); }, skip_pacing);
-    target_.apply_journal(skip_pacing);
+    target_.commit_checkpoint(checkpoint_->metadata, plan,
+        [this](PageNumber number, PageSpan output) { format_page(number, output); }, storage::skip_pacing);
+    target_.apply_journal(storage::skip_pacing);
     return damaged_page_count_;
   }
 
@@ -96,10 +109,10 @@ class PageRepair {
       if (!links || sources_.size() + pages.size() > kMaxCopiedPageCount) return false;
       pages.insert(pages.end(), links->references.begin(), links->references.end());
     }
-    if (last_number_ + pages.size() >= kMaxPageCount) return false;
+    if (last_number_ + pages.size() >= storage::kMaxPageCount) return false;
     for (const PageReference& page : pages) {
       if (page.number != source.number)
-        number = ++last_number_ == kLockBytePage ? ++last_number_ : last_number_;
+        number = ++last_number_ == storage::kLockBytePage ? ++last_number_ : last_number_;
       sources_[number] = page;
       numbers_by_source_[page.number] = number;
     }
@@ -107,10 +120,10 @@ class PageRepair {
   }
 
   // The descendants of the replaced pages. Also the pages that are free already, which renews their trunks.
-  PageSet list_freed_pages() const {
-    PageSet pages = checkpoint_->layout.free_pages;
+  storage::PageSet list_freed_pages() const {
+    storage::PageSet pages = checkpoint_->layout.free_pages;
     for (PageNumber number = 1; number < reached_pages_.size() && damaged_page_count_ == 0; ++number) {
-      if (!reached_pages_[number] && number != kLockBytePage) pages.insert(number);
+      if (!reached_pages_[number] && number != storage::kLockBytePage) pages.insert(number);
     }
     return pages;
   }
@@ -121,7 +134,7 @@ class PageRepair {
       target_.read_pages(number, page.bytes);
     } else {
       donor_.read_pages(source->second.number, page.bytes);
-      const PageLinks links = parse_page_links(page.bytes, source->second);
+      const PageLinks links = storage::parse_page_links(page.bytes, source->second);
       for (size_t index = 0; index < links.offsets.size(); ++index) {
         boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&page.bytes[links.offsets[index]]),
                                      numbers_by_source_.at(links.references[index].number));
@@ -140,53 +153,39 @@ class PageRepair {
   size_t damaged_page_count_ = 0;
 };
 
-bool is_page_intact(DatabaseFile& file, PageNumber number) {
-  try {
-    AlignedPage page{};
-    file.read_pages(number, page.bytes);
-    return true;
-  } catch (const CorruptionError&) {
-    return false;
+// Returns the root page of each table and index by name, or nullopt if the schema is damaged.
+std::optional<std::map<std::string, storage::PageNumber>> read_roots(const std::filesystem::path& pages_directory) {
+  std::map<std::string, storage::PageNumber> roots;
+  const auto add_row = [](void* context, int /*column_count*/, char** values, char** /*names*/) {
+    (*static_cast<decltype(roots)*>(context))[values[0]] = std::stoul(values[1]);
+    return 0;
+  };
+  sqlite3* handle = nullptr;
+  int code = sqlite3_open_v2((pages_directory / storage::kDatabaseFileName).c_str(), &handle,
+                             SQLITE_OPEN_READONLY, "unix-none");
+  if (code == SQLITE_OK) {
+    code = sqlite3_exec(handle, "SELECT name, rootpage FROM sqlite_schema WHERE rootpage > 0", add_row,
+                        &roots, nullptr);
   }
+  sqlite3_close(handle);
+  return code == SQLITE_OK ? std::optional(std::move(roots)) : std::nullopt;
 }
 
 }  // namespace
 
-size_t copy_damaged_pages(DatabaseFile& target, DatabaseFile& donor) {
-  QUORATE_CHECK(target.get_checkpoint()->metadata.position == donor.get_checkpoint()->metadata.position);
-  const std::shared_ptr<const DatabaseFile::Checkpoint> checkpoint = target.get_checkpoint();
-  const FileLayout& layout = checkpoint->layout;
-  std::vector<PageNumber> copied_pages;
-  size_t damaged_page_count = 0;
-  for (PageNumber number = 1; number <= layout.page_count; ++number) {
-    if (number == kLockBytePage || layout.free_pages.contains(number) || is_page_intact(target, number))
-      continue;
-    if (is_page_intact(donor, number)) {
-      copied_pages.push_back(number);
-    } else {
-      ++damaged_page_count;
-    }
-  }
-  const auto read_page = [&](PageNumber number, PageSpan output) {
-    AlignedPage page{};
-    (number == kHeaderPage ? target : donor).read_pages(number, page.bytes);
-    std::ranges::copy(page.bytes, output.begin());
-  };
-  // Freeing the free pages again renews their trunks.
-  target.commit_checkpoint(
-      checkpoint->metadata,
-      plan_checkpoint(layout, copied_pages, layout.free_pages, [](PageNumber) { return false; }), read_page,
-      skip_pacing);
-  target.apply_journal(skip_pacing);
-  return damaged_page_count;
-}
-
-size_t repair_pages(DatabaseFile& target, DatabaseFile& donor, std::span<const RootPair> roots) {
+bool replace_damaged_pages(const std::filesystem::path& directory, const std::filesystem::path& donor_directory) {
+  const std::filesystem::path target_path = directory / execution::kPagesDirectoryName;
+  const std::filesystem::path donor_path = donor_directory / execution::kPagesDirectoryName;
+  DatabaseFile target(get_posix_file_system(), target_path);
+  const auto target_roots = read_roots(target_path);
+  auto donor_roots = read_roots(donor_path);
+  if (!target_roots || !donor_roots) return false;
+  DatabaseFile donor(get_posix_file_system(), donor_path);
   QUORATE_CHECK(target.get_checkpoint()->metadata.position == donor.get_checkpoint()->metadata.position);
   PageRepair repair(target, donor);
   repair.repair_tree({kHeaderPage});  // The schema's rows hold page numbers, so the donor's are of no use.
-  for (const RootPair& pair : roots) repair.repair_tree(pair);
-  return repair.write_checkpoint();
+  for (const auto& [name, root] : *target_roots) repair.repair_tree({root, (*donor_roots)[name]});
+  return repair.write_checkpoint() == 0;
 }
 
-}  // namespace quorate::storage
+}  // namespace quorate::node

@@ -1,0 +1,38 @@
+// Lets replicas with one layout use each other's stored pages, although their checkpoints are at different
+// indexes. A page is the same in two checkpoints if both use it, and the later one's summaries show no write
+// in between.
+#pragma once
+
+#include "storage/checkpoint/database_file.h"
+
+namespace quorate::storage {
+
+// Stands for a page that is damaged or not in use. It matches no other hash.
+constexpr uint64_t kUnknownPageHash = 0;
+
+// Can be encoded with base/codec.h.
+struct DonatedPages {
+  CheckpointMetadata checkpoint;
+  std::string pages;  // As they are at `checkpoint`. Each carries its page number and checksum.
+};
+
+// Returns those of `numbers` that are known to have had their stored contents since `earlier`.
+std::vector<PageNumber> find_unchanged_pages(const DatabaseFile& file, const CheckpointMetadata& earlier,
+                                             std::vector<PageNumber> numbers);
+
+// Returns the intact pages among `numbers` that may be the same at `requested`. They are, unless the result's
+// checkpoint is the earlier one. Then the owner of `requested` must still call find_unchanged_pages. Reports
+// the damage that it finds.
+DonatedPages donate_pages(DatabaseFile& file, const CheckpointMetadata& requested,
+                          std::vector<PageNumber> numbers);
+
+// Appends a placeholder for each of `numbers` that is a trunk page of `layout`. Restoring it formats the page.
+void append_trunk_pages(const FileLayout& layout, std::span<const PageNumber> numbers, std::vector<AlignedPage>& pages);
+
+// Returns those of `numbers` that have contents in the last checkpoint, and cannot be read.
+PageSet find_damaged_pages(DatabaseFile& file, const PageSet& numbers);
+
+// Returns hash_page of each page of `range`, at the last checkpoint or a later one.
+std::vector<uint64_t> hash_stored_pages(DatabaseFile& file, PageRange range);
+
+}  // namespace quorate::storage
