@@ -54,6 +54,30 @@ def query_until_available(node, statement):
     return wait_until(try_query, f"{node.name} answers")[0]
 
 
+def query_repaired_rows(node, statement):
+    def try_query():
+        with contextlib.suppress(psycopg.OperationalError, psycopg.errors.DataCorrupted):
+            return [node.query(statement)]
+
+    return wait_until(try_query, f"{node.name} has the data of: {statement}")[0]
+
+
+def change_item_without(deployment, absent_node, *statements):
+    """Leaves the other nodes running, with no copy of the earlier page of `items` in their files."""
+    peers = [node for node in deployment.nodes if node != absent_node]
+    for peer in peers:
+        deployment.start_node(peer)
+    for statement in ("UPDATE items SET note = 'changed'", *statements):
+        query_until_available(peers[0], statement + " RETURNING 1")
+    for peer in peers:
+        peer.query("SELECT count(*) FROM items")
+    for peer in peers:
+        deployment.stop_node(peer)
+    for peer in peers:
+        deployment.start_node(peer)
+    return peers
+
+
 def run_delete_job(node):
     ((job_id,),) = node.query("SELECT enqueue('delete_item')")
     return wait_until(lambda: node.query("SELECT nullif(job_state(%s), 'pending')", job_id)[0][0],
@@ -144,14 +168,16 @@ def test_damaged_nodes_take_the_intact_copy_of_a_peer(deploy, damaged_count):
     deployment.start_nodes()
     for node in deployment.nodes:
         assert query_until_available(node, "SELECT note FROM items") == [("item-note",)]
-    assert sum("received a snapshot" in node.read_log() for node in deployment.nodes) == damaged_count
+    assert sum("this node's data is damaged" in node.read_log() for node in deployment.nodes) == damaged_count
+    deployment.run_command("verify")
 
 
 def test_connections_during_the_restart_on_a_snapshot_are_answered_or_closed(deploy):
     deployment = create_stopped_deployment(deploy, THREE_NODES)
     node = deployment.nodes[0]
+    change_item_without(deployment, node)
     flip_stored_bit(find_database_file(node), "item-note")
-    deployment.start_nodes()
+    deployment.start_node(node)
     is_repaired = threading.Event()
 
     def send_ssl_requests():
@@ -164,32 +190,102 @@ def test_connections_during_the_restart_on_a_snapshot_are_answered_or_closed(dep
     with ThreadPoolExecutor(4) as executor:
         futures = [executor.submit(send_ssl_requests) for _ in range(4)]
         try:
-            assert query_until_available(node, "SELECT note FROM items") == [("item-note",)]
+            assert query_until_available(node, "SELECT note FROM items") == [("changed",)]
         finally:
             is_repaired.set()
     for future in futures:
         future.result()
+    assert "received a snapshot" in node.read_log()
 
 
-def test_node_that_needs_a_snapshot_when_all_peers_are_damaged_keeps_its_own_state_too(deploy):
+def start_stalled_node_beside_damaged_peers(deploy, peer_text, *statements):
+    """The peers have overwritten the node's damaged page, and are both damaged where they have peer_text."""
     deployment = create_stopped_deployment(deploy, THREE_NODES)
-    deployment.set_keys(preferred_master_site="a")
-    *peers, node = deployment.nodes
+    node = deployment.nodes[-1]
+    peers = change_item_without(deployment, node, *statements)
     for peer in peers:
-        flip_stored_bit(find_database_file(peer), "other-value")
-    flip_stored_bit(find_database_file(node), "item-note")
+        deployment.kill_node(peer)
+        flip_stored_bit(find_database_file(peer), peer_text)
     for peer in peers:
         deployment.start_node(peer)
     for peer in peers:
         with expect_sqlstate("XX001"):
             query_until_available(peer, "SELECT * FROM others")
-    peers[0].query("UPDATE items SET note = 'changed'")
+    flip_stored_bit(find_database_file(node), "item-note")
     deployment.start_node(node)
     assert query_until_available(node, "SELECT note FROM items") == [("changed",)]
+    return deployment
+
+
+def test_stalled_node_keeps_and_shares_a_page_that_is_damaged_on_all_peers(deploy):
+    deployment = start_stalled_node_beside_damaged_peers(deploy, "other-value")
+    assert deployment.nodes[-1].query("SELECT * FROM others") == [("other-value",)]
+    for peer in deployment.nodes[:-1]:
+        assert query_repaired_rows(peer, "SELECT * FROM others") == [("other-value",)]
+    assert list_quarantined_files(deployment.nodes[-1]) == []
+    deployment.run_command("verify")
+
+
+def test_stalled_node_keeps_its_state_if_no_node_has_the_present_version_of_a_page(deploy):
+    deployment = start_stalled_node_beside_damaged_peers(deploy, "later-value",
+                                                         "UPDATE others SET value = 'later-value'")
+    node = deployment.nodes[-1]
     with expect_sqlstate("XX001"):
         query_until_available(node, "SELECT * FROM others")
     (path,) = list_quarantined_files(node)
     assert b"other-value" in path.read_bytes()
+
+
+TABLE_NAMES = ("first", "second", "third")
+
+
+def create_table_for_each_node(deploy):
+    statements = [f"CREATE TABLE {name} AS SELECT '{name}' || '-text' AS text, 0 AS count"
+                  for name in TABLE_NAMES]
+    deployment = create_stopped_deployment(deploy, THREE_NODES, *statements)
+    deployment.set_keys(preferred_master_site="a")
+    return deployment
+
+
+def damage_table_of_each_node(deployment):
+    for node, name in zip(deployment.nodes, TABLE_NAMES):
+        flip_stored_bit(find_database_file(node), f"{name}-text")
+
+
+def check_tables(deployment, *counts):
+    for node in deployment.nodes:
+        for name, count in zip(TABLE_NAMES, counts):
+            assert query_repaired_rows(node, f"SELECT * FROM {name}") == [(f"{name}-text", count)]
+        assert list_quarantined_files(node) == []
+    deployment.run_command("status", "--wait-seconds", 60)
+    deployment.run_command("verify")
+
+
+def test_write_that_meets_the_damage_of_both_followers_spreads_none_of_the_master(deploy):
+    deployment = create_table_for_each_node(deploy)
+    damage_table_of_each_node(deployment)
+    for node in deployment.nodes:  # The warm-up of the cache would find the damage before the write.
+        (node.data_directory / "state/pages/hot_pages").unlink(missing_ok=True)
+    deployment.start_nodes()
+    master = deployment.nodes[0]
+    wait_until(lambda: master.get_status()["role"] == "master", "a1 is master")
+    master.query("UPDATE second SET count = 1; UPDATE third SET count = 1")
+    check_tables(deployment, 0, 1, 1)
+
+
+def test_nodes_whose_replays_all_meet_damage_repair_each_other(deploy):
+    deployment = create_table_for_each_node(deploy)
+    deployment.start_nodes()
+    for name in TABLE_NAMES:  # So the nodes stall at different indexes.
+        deployment.nodes[0].query(f"UPDATE {name} SET count = 1")
+    for node in deployment.nodes:
+        node.query("SELECT count(*) FROM others")
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    damage_table_of_each_node(deployment)
+    for node in deployment.nodes:
+        deployment.start_node(node)
+    check_tables(deployment, 1, 1, 1)
 
 
 def test_single_node_that_cannot_open_its_database_exits_and_keeps_it(deploy):

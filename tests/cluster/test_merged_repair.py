@@ -83,7 +83,7 @@ def test_nodes_with_different_damaged_pages_all_end_intact(deploy, tmp_path, pag
     deployment.run_command("status", "--wait-seconds", 60)
     deployment.run_command("verify")
     assert "warning" not in deployment.run_command("backup", "--output", tmp_path / "backup")
-    assert any("combining their intact pages" in node.read_log() for node in deployment.nodes)
+    assert all("damaged pages in place" in node.read_log() for node in deployment.nodes)
 
 
 def damage_record_file(node, pattern):
