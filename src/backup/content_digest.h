@@ -4,17 +4,11 @@
 #include <filesystem>
 #include <map>
 
-#include "dialect/command.h"
-#include "storage/records/record_store.h"
+#include "node/verification/record_digest.h"
 
 namespace quorate::backup {
 
-struct PartDigest {
-  uint64_t item_count = 0;  // Of rows, records or definitions.
-  sql::Digest digest{};
-
-  auto operator<=>(const PartDigest&) const = default;
-};
+using node::PartDigest;
 
 // By the part's description, such as `table "accounts"`, `definition of "accounts"` or `request IDs`.
 using ContentDigest = std::map<std::string, PartDigest>;

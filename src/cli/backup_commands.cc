@@ -34,6 +34,7 @@ struct Options : backup::CopyOptions {
   fs::path config_path;
   fs::path input_path;
   fs::path output_path;
+  std::vector<fs::path> base_directories;  // Of the backup in `input_path`.
 };
 
 // Files are private, and a node on the same machine gets the CPU first.
@@ -115,9 +116,10 @@ void add_copy_options(CLI::App& command, Options& options) {
 }
 
 void print_backup(const backup::Manifest& manifest, const fs::path& directory) {
-  fmt::print("wrote a verified backup to {}: commit index {}, term {}, {}, {:.1f} MiB\n", directory.string(),
+  fmt::print("wrote a verified backup to {}: commit index {}, term {}, {}, {:.1f} MiB{}\n", directory.string(),
              manifest.position.index, manifest.position.term, backup::format_time(manifest.time_us),
-             static_cast<double>(manifest.get_total_bytes()) / kMiB);
+             static_cast<double>(manifest.get_total_bytes()) / kMiB,
+  manifest.find_base() != nullptr ? fmt::format(", incremental from commit index {}", manifest.find_base()->position.index) : "");
 }
 
 void throw_if_incomplete(std::string_view output_name, const std::vector<std::string>& losses) {
@@ -139,6 +141,12 @@ void add_backup_command(CLI::App& app) {
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--output", options->output_path, "A missing or empty directory")->required();
   add_copy_options(command, *options);
+  command.add_option("--base", options->base_directory, "Store only the changes since this backup, which a restore then needs too")
+      ->excludes("--data-dir");
+}
+
+void add_base_option(CLI::App& command, std::vector<fs::path>& directories) {
+  command.add_option("--base", directories, "The earlier backups that an incremental --input needs, if they have moved relative to it");
 }
 
 void add_restore_command(CLI::App& app) {
@@ -154,6 +162,7 @@ void add_restore_command(CLI::App& app) {
                    options->node_name, index);
       });
   command.add_option("--input", options->backup_directory, "The backup")->required();
+  add_base_option(command, options->base_directories);
   command.add_option("--config", *config_path, "The new cluster's file")->required();
   command.add_option("--node", options->node_name, "This node's name in the cluster file")->required();
   command.add_option("--data-dir", options->data_directory, "A missing or empty directory")->required();
@@ -229,7 +238,7 @@ void add_import_command(CLI::App& app) {
 void run_export(const Options& options) {
   auto [index, damaged_tables, losses] =
       options.config_path.empty()
-          ? backup::export_backup(options.input_path, options.output_path)
+          ? backup::export_backup(options.input_path, options.base_directories, options.output_path)
           : backup::export_node(load_source_cluster(options), options, options.output_path);
   fmt::print("exported commit index {} to {}\n", index, options.output_path.string());
   if (!damaged_tables.empty())
@@ -246,15 +255,22 @@ void add_export_command(CLI::App& app) {
   CLI::App& source = *command.add_option_group("Source")->require_option(1);
   source.add_option("--config", options->config_path, "The file of a running cluster");
   source.add_option("--input", options->input_path, "A backup");
+  add_base_option(command, options->base_directories);
   command.add_option("--output", options->output_path, "The new SQLite file")->required();
   add_copy_options(command, *options);
 }
 
-void run_verification(const Options& options, const std::set<std::string>& node_names) {
+void run_verification(const Options& options, backup::VerifyOptions verify_options) {
   const ClusterConfig config = load_running_cluster(options.config_path);
-  const fs::path scratch_directory = options.output_path / fmt::format("quorate-verify-{}", getpid());
-  const backup::Verification result =
-      backup::verify_nodes(config, node_names, options.max_bytes_per_second, scratch_directory);
+  const char* temporary_directory = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe): there is one thread.
+  fs::path parent = temporary_directory != nullptr && *temporary_directory != 0 ? temporary_directory : "/var/tmp";
+  if (!options.output_path.empty()) {
+    parent = options.output_path;
+    verify_options.method = backup::VerifyMethod::kCopies;
+  }
+  verify_options.scratch_directory = parent / fmt::format("quorate-verify-{}", getpid());
+  verify_options.max_bytes_per_second = options.max_bytes_per_second;
+  const backup::Verification result = backup::verify_nodes(config, verify_options);
   for (const std::string& problem : result.problems) fmt::print("{}\n", problem);
   std::fflush(stdout);
   if (!result.problems.empty())
@@ -271,18 +287,17 @@ void run_verification(const Options& options, const std::set<std::string>& node_
 
 void add_verify_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  options->output_path = "/var/tmp";
-  const auto node_names = std::make_shared<std::set<std::string>>();
+  const auto verify_options = std::make_shared<backup::VerifyOptions>();
   CLI::App& command =
-      add_command(app, "verify", "Compare the contents of the running nodes at one commit index",
+      add_command(app, "verify", "Compare the contents of the running nodes; those that a majority contradicts repair themselves",
                   "quorate verify --config cluster.toml",
-                  [options, node_names] { run_verification(*options, *node_names); });
+                  [options, verify_options] { run_verification(*options, *verify_options); });
   command.add_option("--config", options->config_path, "The cluster file")->required();
-  command.add_option("--node", *node_names, "The nodes to compare (default: all)");
-  command
-      .add_option("--scratch-dir", options->output_path,
-                  "Holds a temporary copy of each node (default: TMPDIR, or else /var/tmp)")
-      ->envname("TMPDIR");
+  command.add_option("--node", verify_options->node_names, "The nodes to compare (default: all)");
+  CLI::Option* scratch_directory = command.add_option("--scratch-dir", options->output_path,
+                  "Copy each node here, and also check indexes against their tables (default: up to 1GiB in all, to TMPDIR or /var/tmp)");
+  command.add_flag_callback("--in-place", [verify_options] { verify_options->method = backup::VerifyMethod::kInPlace; },
+                  "Compare hashes of pages and records, without copies (default: for a larger database)")->excludes(scratch_directory);
   add_rate_option(command, *options);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/wakeup.h"
 #include "execution/checkpoint_schedule.h"
+#include "storage/checkpoint/write_back.h"
 #include "storage/pages/page_store.h"
 #include "storage/records/record_store.h"
 
@@ -59,6 +60,7 @@ class Checkpointer {
   std::mutex start_mutex_;
   bool is_suspended_ = false;  // Guarded by `start_mutex_`.
 
+  storage::WriteBack write_back_;
   Wakeup wakeup_;
   std::jthread thread_;
 };

@@ -14,6 +14,7 @@
 #include "node/snapshot/snapshot_source.h"
 #include "node/status/status_monitor.h"
 #include "node/turn_scheduler.h"
+#include "node/verification/verifier.h"
 
 namespace quorate::node {
 
@@ -100,6 +101,7 @@ class Runtime {
   std::map<NodeId, TimePoint> replay_connection_times_;  // See InitialState::connection_ages.
   std::optional<ConsensusDriver> consensus_;
   std::optional<PageRepairer> page_repairer_;
+  std::optional<Verifier> verifier_;
   std::optional<SnapshotFetcher> snapshot_fetcher_;
   bool can_serve_reads_ = false;
   TimePoint master_known_at_;  // Or when consensus started.

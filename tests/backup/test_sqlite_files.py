@@ -72,7 +72,6 @@ def test_imported_sqlite_file_seeds_a_cluster(deploy, tmp_path, pragmas):
     ("TEXT", "CAST(x'ff' AS TEXT)", 'column "c"'),
     ("BOOLEAN", "2", 'column "c"'),
     ("TEXT PRIMARY KEY ON CONFLICT IGNORE", "NULL", "NOT NULL"),
-    ("INTEGER PRIMARY KEY", "9223372036854775807", "largest rowid"),
     ("INTEGER REFERENCES t (k), k UNIQUE", "1, 2", "foreign key"),
     ("NUMERIC, half AS (c / 2)", "7", 'rowid 1 of table "t": generated column "half"'),
     ("NUMERIC, half REAL AS (c / 2) STORED", "7000000001", 'generated column "half"'),

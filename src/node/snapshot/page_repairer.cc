@@ -39,11 +39,11 @@ PageRepairer::~PageRepairer() {
   wakeup_.close();
 }
 
-// Damage tends to cover neighboring pages, so each repair takes all those of an aligned range.
 void PageRepairer::repair_new_pages() {
+  static_assert(storage::kRepairedRangePageCount <= kMaxFetchedPageCount);
   while (const std::optional<PageNumber> number = storage::get_damage().new_pages.find_at_or_after(0)) {
-    const auto begin = static_cast<PageNumber>(*number - *number % kMaxFetchedPageCount);
-    repair_pages(PageSet({{begin, static_cast<PageNumber>(begin + kMaxFetchedPageCount)}}));
+    const PageNumber begin = *number - *number % storage::kRepairedRangePageCount;
+    repair_pages(PageSet({{begin, begin + storage::kRepairedRangePageCount}}));
   }
 }
 

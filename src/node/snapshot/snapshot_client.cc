@@ -46,7 +46,7 @@ std::string SnapshotClient::receive_bytes(std::future<std::string> reply) {
   } catch (const std::future_error&) {
     throw TransferError("another client of the source has abandoned the call");
   }
-  received_bytes.Increment(static_cast<double>(bytes.size()));
+  if (options_.counts_received_bytes) received_bytes.Increment(static_cast<double>(bytes.size()));
   options_.on_progress(received_bytes_ += bytes.size());
 
   std::this_thread::sleep_until(next_reply_at_);

@@ -32,6 +32,7 @@ class SnapshotClient {
     bool accepts_damaged_records = false;  // The same for its record files.
     // Called repeatedly with the lowest index at which the copy can end. It may need the log after that.
     std::function<void(Index)> on_log_needed = [](Index) {};
+    bool counts_received_bytes = true;  // In the metric of snapshots.
   };
 
   SnapshotClient(RpcEndpoint& rpc, NodeId source, Options options)

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "consensus/operator_action.h"
 #include "node/upgrade/log_tail.h"
+#include "node/verification/record_digest.h"
 #include "storage/checkpoint/database_copy.h"
 #include "storage/checkpoint/page_exchange.h"
 
@@ -176,6 +177,36 @@ struct FindUnchangedPages {
   std::vector<storage::PageNumber> numbers;
 };
 
+// A range of pages, or else the records.
+using StatePart = std::optional<storage::PageRange>;
+
+// The first request with an ID starts to hash a part of the state, and replaces the sender's previous job. The
+// job ends if no request asks for it for half a minute.
+struct HashState {
+  static constexpr storage::PageNumber kMaxPageCount = 16'384;
+
+  struct Reply {
+    bool is_finished = false;
+    // Of the state that is hashed: the end of the first batch that reaches `min_index`, unless the node had passed
+    // that. Stays nullopt if it does not get there within two seconds.
+    std::optional<LogPosition> position;
+    storage::LayoutId layout_id;
+    std::vector<uint64_t> page_hashes;  // See storage::PageStore::hash_pages.
+    std::vector<NamedDigest> record_digests;
+    std::string error;  // Why a finished job has neither.
+  };
+  uint64_t job_id = 0;
+  Index min_index;
+  StatePart part;
+  uint64_t max_bytes_per_second = 0;  // For the records.
+};
+
+// Makes the node compare `part` with its peers now. It repairs it only if they outvote it.
+struct StartVerification {
+  using Reply = bool;
+  StatePart part;
+};
+
 struct RunOperatorAction {
   using Reply = consensus::OperatorReply;
   consensus::OperatorAction action;
@@ -185,13 +216,13 @@ struct Request {
   uint64_t copy_id = 0;  // Ignored by Open and OpenDelta.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
                QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction, OpenDelta, ComparePages, ReadFreePages,
-      DonatePages, FindUnchangedPages>
+      DonatePages, FindUnchangedPages, HashState, StartVerification>
       body;
 };
 
 // A peer that has only the backup key may send no others.
 using BackupRequests = boost::mp11::mp_list<Open, OpenDelta, ReadPages, ReadFreePages, ExportRecords, ReadRecordFile, Close, Describe,
-  ReadLog, QueryDamage, PollReadIndex>;
+  ReadLog, MeasureState, QueryDamage, PollReadIndex, HashState, StartVerification>;
 
 constexpr size_t kChunkBytes = kMiB;
 

@@ -9,8 +9,8 @@
 #include "node/data_directory.h"
 #include "node/read/read_barrier.h"
 #include "node/snapshot/snapshot_protocol.h"
+#include "node/verification/state_hasher.h"
 #include "storage/checkpoint/spooled_copy.h"
-#include "storage/damage_scanner.h"
 #include "storage/log/log.h"
 
 namespace quorate::node {
@@ -21,14 +21,15 @@ class SnapshotSource {
  public:
   // Runs its argument on the thread that owns the core, and waits for it.
   using CoreVisitor = std::function<void(const std::function<void(consensus::Core&)>&)>;
+  using VerificationStarter = std::function<void(const snapshot_protocol::StatePart&)>;
 
   SnapshotSource(execution::Replica& replica, storage::Log& log, const DataDirectory& directory,
-                 ReadBarrier& reads, CoreVisitor visit_core)
+                 ReadBarrier& reads, CoreVisitor visit_core, VerificationStarter start_verification)
       : replica_(replica),
         log_(log),
         directory_(directory),
         reads_(reads),
-        visit_core_(std::move(visit_core)) {}
+        visit_core_(std::move(visit_core)), start_verification_(std::move(start_verification)) {}
 
   // Throws DecodeError.
   std::string answer_request(NodeId peer, std::string_view encoded_request);
@@ -75,6 +76,13 @@ class SnapshotSource {
   std::optional<Index> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::PollReadIndex& request);
   std::optional<TailReport> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindTail& request);
   std::optional<consensus::OperatorReply> answer_peer(NodeId, uint64_t, const snapshot_protocol::RunOperatorAction& request);
+  std::optional<snapshot_protocol::HashState::Reply> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::HashState& request) {
+    return hasher_.poll_job(peer, request);
+  }
+  std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::StartVerification& request) {
+    start_verification_(request.part);
+    return true;
+  }
   snapshot_protocol::SourceState describe_state() const;
   Session& add_session(NodeId peer, std::optional<snapshot_protocol::DeltaBase> delta_base);
   Session* start_delta(NodeId peer, snapshot_protocol::DeltaBase base);
@@ -96,11 +104,11 @@ class SnapshotSource {
   const DataDirectory& directory_;
   ReadBarrier& reads_;
   const CoreVisitor visit_core_;
+  const VerificationStarter start_verification_;
   std::map<NodeId, PendingBarrier> barriers_;
   std::map<NodeId, Session> sessions_;
   TimePoint stalled_until_;
-  // Finds damage before a peer relies on this state.
-  storage::DamageScanner scanner_{replica_.get_pages(), replica_.get_record_store()};
+  StateHasher hasher_{replica_};
 };
 
 }  // namespace quorate::node

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/verification/byte_pacer.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -17,7 +18,7 @@ constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kMaxCheckpointStall = std::chrono::seconds(15);
 constexpr PageNumber kPagesPerComparison = 8192;
 // Both nodes read this much. It leaves the source's disk to its log.
-constexpr double kComparedBytesPerSecond = 800.0 * kMiB;
+constexpr uint64_t kComparedBytesPerSecond = 800 * kMiB;
 
 std::filesystem::path get_source_path(const DataDirectory& directory) {
   return directory.get_incoming_path() / "source";
@@ -89,17 +90,14 @@ void SnapshotTransfer::compare_pages(PageNumber first_number, PageNumber page_co
   if (first_number > page_count) return;
   spdlog::info("comparing {} MiB of pages with the source's",
                uint64_t{page_count + 1 - first_number} * storage::kPageBytes / kMiB);
-  const auto interval = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(kPagesPerComparison * storage::kPageBytes / kComparedBytesPerSecond));
   std::future<std::string> reply;
-  TimePoint next_request_at;
+  BytePacer pacer;
   for (PageNumber begin = first_number; begin <= page_count; begin += kPagesPerComparison) {
     protocol::ComparePages request{begin, storage::hash_stored_pages(parts_.replica.get_pages().get_file(),
                                                 {begin, std::min(begin + kPagesPerComparison, page_count + 1)})};
     if (reply.valid()) client_.wait_for_reply<protocol::ComparePages>(std::move(reply));
     client_.report_needed_log(options_.min_index);
-    std::this_thread::sleep_until(next_request_at);
-    next_request_at = Clock::now() + interval;
+    std::this_thread::sleep_for(pacer.add_bytes(request.hashes.size() * storage::kPageBytes, kComparedBytesPerSecond));
     reply = client_.send_request(std::move(request));
   }
   client_.wait_for_reply<protocol::ComparePages>(std::move(reply));

@@ -25,11 +25,34 @@ CheckpointManifest require_manifest(FileSystem& file_system, const fs::path& dir
   return require_file(read_manifest(file_system, directory), directory / kManifestFileName);
 }
 
-// Completes an interrupted checkpoint first.
+// Writes the journal back first.
 CheckpointManifest read_settled_manifest(FileSystem& file_system, const fs::path& directory) {
   CheckpointManifest manifest = require_manifest(file_system, directory);
-  if (manifest.journal_page_count == 0) return manifest;
+  if (manifest.journal.empty()) return manifest;
   return DatabaseFile(file_system, directory).get_checkpoint()->make_manifest();
+}
+
+PageDeltaDescription read_description(FileSystem& file_system, const fs::path& delta_directory) {
+  const fs::path path = delta_directory / kDescriptionFileName;
+  return decode<PageDeltaDescription>(require_file(read_checked_file(file_system, path, kPageStoreFormatVersion), path));
+}
+
+// Visits the pages of the delta's file `path` in groups, the last group first. Each group is in the file's order.
+void visit_page_groups(FileSystem& file_system, const fs::path& path,
+                       absl::FunctionRef<void(std::span<const AlignedPage>, std::span<const PageNumber>)> visitor) {
+  const std::unique_ptr<File> delta = file_system.open_file(path, Caching::kDirect);
+  std::vector<AlignedPage> pages;
+  std::vector<PageNumber> numbers;
+  for (uint64_t end = delta->get_size() / kPageBytes; end > 0; end -= pages.size(), numbers.clear()) {
+    pages.resize(std::min(end, kPagesPerRead));
+    delta->read_at((end - pages.size()) * kPageBytes, get_bytes(pages));
+    for (const AlignedPage& page : pages) {
+      const std::optional<PageTrailer> trailer = verify_page(page.bytes);
+      if (!trailer) throw CorruptionError(fmt::format("a page of {} is damaged", path.string()));
+      numbers.push_back(trailer->number);
+    }
+    visitor(pages, numbers);
+  }
 }
 
 class DeltaApplier {
@@ -38,10 +61,7 @@ class DeltaApplier {
       : file_system_(file_system),
         delta_path_(delta_directory / kDeltaPagesFileName),
         directory_(std::move(directory)),
-        description_(decode<PageDeltaDescription>(
-            require_file(read_checked_file(file_system, delta_directory / kDescriptionFileName,
-                                           kPageStoreFormatVersion),
-                         delta_directory / kDescriptionFileName))),
+        description_(read_description(file_system, delta_directory)),
         previous_(read_settled_manifest(file_system, directory_)),
         result_(require_manifest(file_system, delta_directory)),
         previous_layout_{previous_.page_count, PageSet::deserialize(previous_.free_pages)},
@@ -123,22 +143,14 @@ class DeltaApplier {
   PageSet visit_last_versions(absl::FunctionRef<void(PageNumber, const AlignedPage&)> visitor) const {
     PageSet visited_pages;
     for (const PageNumber number : description_.damaged_pages) visited_pages.insert(number);
-    const std::unique_ptr<File> delta = file_system_.open_file(delta_path_, Caching::kDirect);
-    std::vector<AlignedPage> pages;
-    std::vector<std::pair<PageNumber, const AlignedPage*>> last_versions;
-    for (uint64_t end = delta->get_size() / kPageBytes; end > 0; end -= pages.size()) {
-      pages.resize(std::min(end, kPagesPerRead));
-      delta->read_at((end - pages.size()) * kPageBytes, get_bytes(pages));
-      last_versions.clear();
-      for (const AlignedPage& page : std::views::reverse(pages)) {
-        const std::optional<PageTrailer> trailer = verify_page(page.bytes);
-        if (!trailer) throw CorruptionError(fmt::format("a page of {} is damaged", delta_path_.string()));
-        if (layout_.is_in_use(trailer->number) && visited_pages.insert(trailer->number))
-          last_versions.emplace_back(trailer->number, &page);
+    visit_page_groups(file_system_, delta_path_, [&](auto pages, auto numbers) {
+      std::vector<size_t> positions;
+      for (size_t position = pages.size(); position-- > 0;) {
+        if (layout_.is_in_use(numbers[position]) && visited_pages.insert(numbers[position])) positions.push_back(position);
       }
       // In ascending order, adjacent pages become one write.
-      for (const auto& [number, page] : std::views::reverse(last_versions)) visitor(number, *page);
-    }
+      for (const size_t position : std::views::reverse(positions)) visitor(numbers[position], pages[position]);
+    });
     return visited_pages;
   }
 
@@ -175,6 +187,12 @@ void write_delta_description(FileSystem& file_system, const fs::path& delta_dire
                              const PageDeltaDescription& description) {
   write_checked_file(file_system, delta_directory / kDescriptionFileName, kPageStoreFormatVersion,
                      encode(description));
+}
+
+void verify_page_delta(FileSystem& file_system, const fs::path& delta_directory) {
+  if (const auto numbers = read_description(file_system, delta_directory).damaged_pages; !numbers.empty())
+    throw CorruptionError(fmt::format("page {} was damaged at its source", numbers.front()));
+  visit_page_groups(file_system, delta_directory / kDeltaPagesFileName, [](auto, auto) {});
 }
 
 void apply_page_delta(FileSystem& file_system, const fs::path& delta_directory, const fs::path& directory) {

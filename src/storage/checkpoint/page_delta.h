@@ -24,6 +24,9 @@ struct PageDeltaDescription {
 void write_delta_description(FileSystem& file_system, const std::filesystem::path& delta_directory,
                              const PageDeltaDescription& description);
 
+// Reads all pages of the delta. Throws CorruptionError if one is damaged, or was so at its source.
+void verify_page_delta(FileSystem& file_system, const std::filesystem::path& delta_directory);
+
 // Brings the page store in `directory`, which no process has open, to the delta's checkpoint. After a crash,
 // call it again before the store is opened.
 //

@@ -239,8 +239,9 @@ TEST(ChangeSummaryTest, StaysShortAndNeverMissesAWrite) {
         if (write_index > base_index) expected_pages.insert(number);
       }
       const PageSet pages = files.find_pages_written_after(list, base_index).value();
-      if (max_exact_page_count == SummaryFiles::kMaxExactPageCount)
+      if (max_exact_page_count == SummaryFiles::kMaxExactPageCount) {
         ASSERT_EQ(pages.get_page_count(), expected_pages.get_page_count());
+      }
       expected_pages.erase(pages);
       ASSERT_TRUE(expected_pages.is_empty());
     }

@@ -58,8 +58,14 @@ PageSet find_damaged_pages(DatabaseFile& file, const PageSet& numbers) {
 std::vector<uint64_t> hash_stored_pages(DatabaseFile& file, PageRange range) {
   const std::shared_ptr<const DatabaseFile::Checkpoint> checkpoint = file.get_checkpoint();
   std::vector<uint64_t> hashes(range.end - range.begin, kUnknownPageHash);
+  PageNumber next_reported_number = 0;
   file.visit_stored_pages(checkpoint->layout, range, [&](PageNumber number, const PageBytes* page) {
-    if (page != nullptr && checkpoint->layout.is_in_use(number))
+    if (page == nullptr && number >= next_reported_number) {
+      next_reported_number = number - number % kRepairedRangePageCount + kRepairedRangePageCount;
+      AlignedPage buffer{};
+      run_tolerating_damage([&] { file.read_pages(number, buffer.bytes); });
+    }
+    if (page != nullptr && checkpoint->layout.is_in_use(number) && verify_page(*page)->checkpoint_number <= checkpoint->number)
       hashes[number - range.begin] = hash_page(number, *page);
   });
   return hashes;

@@ -10,6 +10,9 @@ namespace quorate::storage {
 // Stands for a page that is damaged or not in use. It matches no other hash.
 constexpr uint64_t kUnknownPageHash = 0;
 
+// Damage tends to cover neighboring pages, so the report of one stands for an aligned range of this many.
+constexpr PageNumber kRepairedRangePageCount = 256;
+
 // Can be encoded with base/codec.h.
 struct DonatedPages {
   CheckpointMetadata checkpoint;
@@ -32,7 +35,8 @@ void append_trunk_pages(const FileLayout& layout, std::span<const PageNumber> nu
 // Returns those of `numbers` that have contents in the last checkpoint, and cannot be read.
 PageSet find_damaged_pages(DatabaseFile& file, const PageSet& numbers);
 
-// Returns hash_page of each page of `range`, at the last checkpoint or a later one.
+// Returns hash_page of each page of `range` at the last checkpoint. A page that a running checkpoint has written
+// gets kUnknownPageHash too. Reports the damage that it finds.
 std::vector<uint64_t> hash_stored_pages(DatabaseFile& file, PageRange range);
 
 }  // namespace quorate::storage

@@ -40,6 +40,6 @@ class BlockWriter {
 
 // These throw CorruptionError.
 void visit_block(const ImmutableFile& file, uint64_t offset, WriteVisitor visitor);
-void visit_all_blocks(const ImmutableFile& file, WriteVisitor visitor);
+void visit_all_blocks(const ImmutableFile& file, WriteVisitor visitor, const ReadPacer& pace = nullptr);
 
 }  // namespace quorate::storage

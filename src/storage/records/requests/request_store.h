@@ -54,7 +54,7 @@ class RequestStore {
   // Returns the value of the last write to `key` at or below `max_index`.
   std::optional<std::string> read_record(std::string_view key, Index max_index) const;
   // Visits every write of a value up to `max_index`, in no particular order.
-  void visit_writes(Index max_index, WriteVisitor visitor) const;
+  void visit_writes(Index max_index, WriteVisitor visitor, const ReadPacer& pace = nullptr) const;
 
   // Stores what `list_writes` passes to its argument. Lookups see it at once, and a restart after the next
   // save_manifest.
