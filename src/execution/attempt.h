@@ -6,7 +6,14 @@
 #include "execution/recorded_inputs.h"
 #include "storage/pages/page_store.h"
 
+namespace quorate::sql {
+class Executor;
+}  // namespace quorate::sql
+
 namespace quorate::execution {
+
+// Runs the attempts of the calling thread.
+sql::Executor& get_thread_executor();
 
 // Ends an attempt whose work must run again, as when its worker pool is pausing.
 struct AttemptAbandoned : std::exception {};

@@ -61,6 +61,7 @@ class RecordingEnvironment final : public EntryEnvironment {
                                             size_t max_count) override;
 
   const std::string& get_inputs() const { return inputs_; }
+  std::string take_inputs() { return std::move(inputs_); }
   // The least time of the request IDs that were looked up, if any has a time.
   std::optional<int64_t> get_oldest_request_time_ms() const { return oldest_request_time_ms_; }
   void add_read_set_to(ResourceSet& read_set) const {

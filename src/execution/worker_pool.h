@@ -47,6 +47,11 @@ class WorkerPool {
   // The ready tasks that now justify one more worker.
   size_t get_tasks_per_worker() const { return tasks_per_worker_.load(std::memory_order_relaxed); }
 
+  // Of recent tasks, or zero.
+  Duration get_mean_task_time() const { return mean_task_time_.load(std::memory_order_relaxed); }
+  size_t get_active_count() const { return active_count_.load(std::memory_order_relaxed); }
+  size_t get_concurrency() const { return concurrency_.load(std::memory_order_relaxed); }
+
   // The longest that a worker has now been waiting, or zero.
   Duration get_longest_wait() const;
 
@@ -57,6 +62,8 @@ class WorkerPool {
   void resume();
   bool is_paused() const { return is_paused_.load(std::memory_order_relaxed); }
 
+  // For a run_task that runs several tasks: call it between two of them. Returns the time.
+  static TimePoint start_next_task();
   // Tells the calling thread's pool, if it has one, that the thread starts or stops waiting.
   static void report_blocking(bool is_blocked);
   // Tells it that the task is still computing. Waits for its turn if long tasks outnumber the CPUs.

@@ -172,7 +172,7 @@ PlanCache::PlanCache() : statements_(kStatementCapacity), procedures_(kProcedure
 
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,
                                                              const std::vector<Type>& declared_types) {
-  if (auto plan = statements_.find_entry({text, declared_types, get_session_time_zone()})) return plan;
+  if (auto plan = find_statement_plan(text, declared_types)) return plan;
   trim_plans();
   auto plan = std::make_shared<StatementPlan>(text, declared_types, &templates_, &byte_count_);
   if (should_cache(*plan)) statements_.insert_entry(plan);

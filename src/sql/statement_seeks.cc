@@ -1,5 +1,8 @@
 #include "sql/statement_seeks.h"
 
+#include "base/limits.h"
+#include "sql/request_ids/request_record.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -20,6 +23,23 @@ void substitute_parameters(std::vector<SeekTemplate>& seeks, auto substitute) {
 }
 
 }  // namespace
+
+std::string StatementAccesses::find_request_key(const std::string& user, std::span<const Value> parameters) const {
+  if (request_id_number == 0 || request_id_number > parameters.size()) return {};
+  const auto* request_id = std::get_if<std::string>(&parameters[request_id_number - 1]);
+  if (request_id == nullptr || request_id->empty() || request_id->size() > limits::kMaxRequestIdBytes) return {};
+  return make_request_key(user, *request_id);
+}
+
+void count_successful_run(TransactionContext& context, PlanCache& plans, StatementPlan& plan,
+                          const Statement& statement) {
+  // The analysis takes about as long as this many runs save.
+  constexpr uint64_t kRunCountBeforeAnalysis = 32;
+  if (++plan.successful_run_count != kRunCountBeforeAnalysis) return;
+  const std::optional<Operand>& request_id = plan.get_parsed().request_id;
+  plan.accesses = std::make_shared<const StatementAccesses>(list_statement_seeks(context, plans, statement),
+                                                            request_id ? request_id->parameter_number : 0);
+}
 
 std::vector<SeekTemplate> list_statement_seeks(TransactionContext& context, PlanCache& plans,
                                                const Statement& statement) {

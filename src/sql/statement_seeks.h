@@ -6,6 +6,19 @@
 
 namespace quorate::sql {
 
+// What a statement will probably read. A wrong prediction costs only time.
+struct StatementAccesses {
+  // Returns the key of its request record, or an empty string.
+  std::string find_request_key(const std::string& user, std::span<const Value> parameters) const;
+
+  std::vector<direct::SeekTemplate> seeks;
+  uint32_t request_id_number = 0;  // Of the parameter that is its request ID, or 0.
+};
+
+// Sets StatementPlan::accesses of a frequent statement. Call after it has run in a command, and was not a retry.
+void count_successful_run(TransactionContext& context, PlanCache& plans, StatementPlan& plan,
+                          const Statement& statement);
+
 std::vector<direct::SeekTemplate> list_statement_seeks(TransactionContext& context, PlanCache& plans,
                                                        const Statement& statement);
 // The parameters are the procedure's arguments.

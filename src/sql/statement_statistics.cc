@@ -209,8 +209,12 @@ StatementTimer::~StatementTimer() {
   }
 }
 
-void count_statement_conflict() {
-  if (const auto alias = std::exchange(last_alias, std::nullopt)) get_thread_shard().count_conflict(*alias);
+std::optional<size_t> take_last_statement_alias() {
+  return std::exchange(last_alias, std::nullopt);
+}
+
+void count_statement_conflict(size_t alias) {
+  get_thread_shard().count_conflict(alias);
 }
 
 std::vector<StatementStatistics> collect_statement_statistics() {

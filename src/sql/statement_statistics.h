@@ -37,8 +37,10 @@ class StatementTimer {
   const TimePoint started_at_ = Clock::now();
 };
 
-// Counts a conflict for the execution that this thread timed last, unless it has been counted.
-void count_statement_conflict();
+// Names the statements of the execution that this thread timed last, unless that has been taken.
+std::optional<size_t> take_last_statement_alias();
+// `alias` is from this thread.
+void count_statement_conflict(size_t alias);
 
 // Returns one element for each kind and text. Those with the least total time may have been evicted.
 std::vector<StatementStatistics> collect_statement_statistics();

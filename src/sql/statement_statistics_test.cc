@@ -35,8 +35,8 @@ std::vector<StatementStatistics> find_statistics(std::string_view name) {
 
 TEST_F(StatementStatisticsTest, GroupsStatementsThatDifferInLiteralsAcrossThreads) {
   time_command({"INSERT INTO grouped VALUES (1, 'a', x'00', $1) -- note"});
-  count_statement_conflict();
-  count_statement_conflict();
+  count_statement_conflict(take_last_statement_alias().value());
+  EXPECT_EQ(take_last_statement_alias(), std::nullopt);
   std::jthread([] {
     time_command({"INSERT  INTO grouped VALUES (2.5, $$b$$, x'ff', $1)",
                   "INSERT INTO grouped /* c */ VALUES (3, E'\\'', x'', $1)"});

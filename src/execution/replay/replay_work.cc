@@ -25,7 +25,7 @@ void wait_before_retry(LogPosition position, const Error& error) {
 std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crashes, LogPosition position,
                                      LogPosition crash_key, std::string_view work,
                                      ReplayingEnvironment& environment, size_t max_overlay_bytes,
-                                     std::optional<std::string_view> reserved_pages) {
+                                     std::optional<std::string_view> reserved_pages, const Work* decoded_work) {
   const auto on_crash = [&](const Error& error) {
     crashes.record_crash(crash_key);
     spdlog::critical("replay of index {} of term {}: {}", position.index, position.term, error.message);
@@ -34,7 +34,9 @@ std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crash
   try {
     using enum PageNumbering::Role;
     const std::vector<storage::PageNumber> numbers = decode_page_numbers(reserved_pages.value_or(""));
-    return std::make_unique<Attempt>(replica.get_pages(), DecodedWork(work).get_work(), environment,
+    std::optional<DecodedWork> own_work;
+    if (decoded_work == nullptr) decoded_work = &own_work.emplace(work).get_work();
+    return std::make_unique<Attempt>(replica.get_pages(), *decoded_work, environment,
                                      max_overlay_bytes,
                                      PageNumbering{reserved_pages ? kSameLayout : kOtherLayout, numbers});
   } catch (const SqlException& exception) {

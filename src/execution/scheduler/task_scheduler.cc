@@ -118,9 +118,7 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
       queue_.throttle(run.lane, run.pending_job_delta);
       return Action::kStop;
     }
-    if (outcome.has_used_long_cpu_time ||
-        outcome.read_set.size() + outcome.write_set.size() >= kLongTaskResourceCount)
-      make_long(run.task);
+    if (is_long_attempt(outcome)) make_long(run.task);
     if (should_announce(run.task, outcome)) return prepare_followers(run, outcome, now);
   }
   const Action action = validate_attempt(run, outcome);
@@ -128,6 +126,10 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
   if (has_waited && action == Action::kExecute) request_announcement(run, now);
   adapt_concurrency(action != Action::kInstall);
   return action;
+}
+
+bool TaskScheduler::is_long_attempt(const AttemptOutcome& outcome) {
+  return outcome.has_used_long_cpu_time || outcome.read_set.size() + outcome.write_set.size() >= kLongTaskResourceCount;
 }
 
 TaskScheduler::Action TaskScheduler::validate_attempt(Run& run, const AttemptOutcome& outcome) {

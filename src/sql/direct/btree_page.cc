@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/cpu/cache_prefetch.h"
+
 namespace quorate::sql::direct {
 namespace {
 
@@ -120,6 +122,37 @@ const uint8_t* find_body(const uint8_t* page, size_t index) {
   return 0;
 }
 
+// Returns 0 unless the first field of the index's cell is a small integer other than `integer`.
+[[gnu::always_inline]] inline int compare_first_integer(const uint8_t* page, const uint8_t* body, int64_t integer) {
+  const uint8_t* const record = find_short_record(page, body);
+  if (record == nullptr || record[1] - size_t{1} >= 4) return 0;
+  const int64_t field = read_integer(record + record[0], record[1]);
+  return (field > integer) - (field < integer);
+}
+
+bool starts_with_integer(std::span<const Datum> fields, const KeyOrder& order) {
+  return !fields.empty() && fields[0].is_integer() && order.plain_field_count != 0;
+}
+
+[[gnu::always_inline]] inline int64_t read_rowid(const uint8_t* cell, bool is_in_leaf) {
+  is_in_leaf ? void(read_varint(cell)) : void(cell += kPageNumberBytes);
+  return static_cast<int64_t>(read_varint(cell));
+}
+
+[[gnu::always_inline]] inline bool is_middle_cell_below_key(const GroupedSearch& search) {
+  if (search.order->is_table()) return read_rowid(search.middle_cell, is_leaf(search.page)) < search.fields[0].integer;
+  const uint8_t* const body = search.middle_cell + (is_leaf(search.page) ? 0 : kPageNumberBytes);
+  int result = starts_with_integer(search.fields, *search.order)
+                   ? compare_first_integer(search.page, body, search.fields[0].integer)
+                   : 0;
+  if (result != 0) return result < 0;
+  const auto compare_with_overflow = [](const Payload&) { return 0; };
+  result = compare_body(search.page, body,
+                        {search.fields.first(std::min(search.fields.size(), search.order->fields.size())),
+                         *search.order, compare_with_overflow});
+  return (result == 0 ? search.tie_order : result) < 0;
+}
+
 void write_cell(uint8_t* output, const Cell& cell, PageType type) {
   if (!is_leaf(type)) store_big_u32(std::exchange(output, output + kPageNumberBytes), cell.child);
   std::memcpy(output, cell.body.data(), cell.body.size());
@@ -170,9 +203,7 @@ PageNumber get_child(const uint8_t* page, size_t index) {
 }
 
 int64_t get_cell_rowid(const uint8_t* page, size_t index) {
-  const uint8_t* body = find_body(page, index);
-  if (is_leaf(page)) read_varint(body);
-  return static_cast<int64_t>(read_varint(body));
+  return read_rowid(find_cell(page, index), is_leaf(page));
 }
 
 Payload get_payload(const uint8_t* page, size_t index) {
@@ -201,9 +232,7 @@ SearchResult search_table_page(const uint8_t* page, int64_t rowid) {
   size_t begin = 0;
   for (size_t end = get_cell_count(page); begin < end;) {
     const size_t middle = (begin + end) / 2;
-    const uint8_t* cell = find_cell(page, pointers, middle);
-    has_payloads ? void(read_varint(cell)) : void(cell += kPageNumberBytes);
-    const auto cell_rowid = static_cast<int64_t>(read_varint(cell));
+    const int64_t cell_rowid = read_rowid(find_cell(page, pointers, middle), has_payloads);
     if (cell_rowid == rowid) return {middle, true};
     cell_rowid < rowid ? begin = middle + 1 : end = middle;
   }
@@ -211,22 +240,16 @@ SearchResult search_table_page(const uint8_t* page, int64_t rowid) {
 }
 
 SearchResult search_index_page(const uint8_t* page, const SearchKey& key, int tie_order) {
-  const bool starts_with_integer =
-      !key.fields.empty() && key.fields[0].is_integer() && key.order.plain_field_count != 0;
-  const int64_t first_integer = starts_with_integer ? key.fields[0].integer : 0;
+  const bool has_first_integer = starts_with_integer(key.fields, key.order);
+  const int64_t first_integer = has_first_integer ? key.fields[0].integer : 0;
   const uint8_t* const pointers = page + get_pointers_offset(page);
   const size_t child_bytes = is_leaf(page) ? 0 : kPageNumberBytes;
   size_t begin = 0;
   for (size_t end = get_cell_count(page); begin < end;) {
     const size_t middle = (begin + end) / 2;
     const uint8_t* const body = find_cell(page, pointers, middle) + child_bytes;
-    int result = 0;
     // Most steps need only an integer in the first field.
-    if (const uint8_t* record = starts_with_integer ? find_short_record(page, body) : nullptr;
-        record != nullptr && record[1] - size_t{1} < 4) {
-      const int64_t integer = read_integer(record + record[0], record[1]);
-      result = (integer > first_integer) - (integer < first_integer);
-    }
+    int result = has_first_integer ? compare_first_integer(page, body, first_integer) : 0;
     if (result == 0) {
       result = compare_body(page, body, key);
       if (result == 0 && tie_order == 0) return {middle, true};
@@ -235,6 +258,35 @@ SearchResult search_index_page(const uint8_t* page, const SearchKey& key, int ti
     result < 0 ? begin = middle + 1 : end = middle;
   }
   return {begin, false};
+}
+
+void search_pages_together(std::span<GroupedSearch> searches) {
+  for (GroupedSearch& search : searches) {
+    check_page(search.page, search.order->is_table(), /*is_root=*/true);
+    search.end = get_cell_count(search.page);
+    prefetch_bytes(search.page, get_pointers_offset(search.page) + 2 * size_t{search.end});
+  }
+  const auto prefetch_middle_cell = [](GroupedSearch& search) {
+    search.middle_cell = find_cell(search.page, (search.begin + search.end) / 2);
+    __builtin_prefetch(search.middle_cell);
+    __builtin_prefetch(search.middle_cell + kRecordSlackBytes);
+  };
+  for (GroupedSearch& search : searches) {
+    if (search.begin < search.end) prefetch_middle_cell(search);
+  }
+  for (bool has_more_steps = true; std::exchange(has_more_steps, false);) {
+    for (GroupedSearch& search : searches) {
+      if (search.begin >= search.end) continue;
+      // Masks, since a branch would be mispredicted half of the time.
+      const uint32_t middle = (search.begin + search.end) / 2;
+      const uint32_t below_mask = -uint32_t{is_middle_cell_below_key(search)};
+      search.begin += (middle + 1 - search.begin) & below_mask;
+      search.end -= (search.end - middle) & ~below_mask;
+      if (search.begin >= search.end) continue;
+      prefetch_middle_cell(search);
+      has_more_steps = true;
+    }
+  }
 }
 
 int compare_cell(const uint8_t* page, size_t index, const SearchKey& key) {

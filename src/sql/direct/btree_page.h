@@ -95,6 +95,20 @@ SearchResult search_table_page(const uint8_t* page, int64_t rowid);
 SearchResult search_index_page(const uint8_t* page, const SearchKey& key, int tie_order);
 int compare_cell(const uint8_t* page, size_t index, const SearchKey& key);
 
+// A binary search of search_pages_together.
+struct GroupedSearch {
+  const uint8_t* page = nullptr;  // It need not have passed check_page.
+  std::span<const Datum> fields;  // For a table, an integer.
+  const KeyOrder* order = nullptr;
+  int tie_order = 1;  // See search_index_page. It is not 0.
+  // `begin` becomes SearchResult::index, which may be wrong beside a key with an overflow page.
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  const uint8_t* middle_cell = nullptr;
+};
+// Advances the searches in turn, so that their cache misses overlap.
+void search_pages_together(std::span<GroupedSearch> searches);
+
 // Whether insert_cell has room for `cell` without moving others.
 bool has_gap_for(const uint8_t* page, const Cell& cell);
 void insert_cell(uint8_t* page, size_t index, const Cell& cell);

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "storage/pages/page_prefetch_queue.h"
+
 namespace quorate::storage {
 namespace {
 
@@ -30,6 +32,7 @@ StatementPages::~StatementPages() {
 StatementPages::View StatementPages::view_page(PageNumber number) {
   if (access_log_ != nullptr) [[unlikely]]
     access_log_->push_back(number);
+  PagePrefetchQueue::get_local().prefetch_step();
   if (const PageWrite* write = transaction_.overlay_.find_page(number))
     return {get_bytes(*write->contents), true};
   transaction_.record_read(number);

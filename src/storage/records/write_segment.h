@@ -1,20 +1,24 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
 
+#include <atomic>
 #include <memory>
 
+#include "storage/pages/thread_sharded.h"
 #include "storage/records/buffered_write.h"
 #include "storage/records/record.h"
 
 namespace quorate::storage {
 
 // Consecutive writes to records, with a hash index. A write stays at its address for as long as the segment
-// exists, even if it is discarded. Not thread-safe.
+// exists, even if it is discarded. Not thread-safe, except that lookups may run beside any call.
 class WriteSegment {
  public:
-  // `capacity_bytes` only decides is_full: a full segment takes more writes.
-  explicit WriteSegment(size_t capacity_bytes);
+  static size_t hash_key(std::string_view key) { return absl::HashOf(key); }
+
+  // `capacity_bytes` only decides is_full. It has room for `min_write_count` writes in any case.
+  WriteSegment(size_t capacity_bytes, size_t min_write_count);
   // A full segment with the writes of one entry, whose index set_min_index supplies later.
   explicit WriteSegment(std::span<const RecordWrite> writes);
 
@@ -23,13 +27,17 @@ class WriteSegment {
   Index get_min_index() const { return min_index_; }
   void set_min_index(Index index) { min_index_ = last_index_ = index; }
 
-  // `index` must not be below that of the last write.
+  // A full segment may still have room.
+  bool has_room(size_t write_count) const { return writes_.size() + write_count <= slots_.size() / 4 * 3; }
+  void mark_full() { capacity_count_ = 0; }
+  // Requires room. `index` must not be below that of the last write.
   void add_write(Index index, const RecordWrite& write);
   void discard_after(Index index);
 
-  void prefetch_key(std::string_view key) const { last_writes_.prefetch(key); }
+  // The lookups. `hash` is from hash_key.
+  void prefetch_hash(size_t hash) const { __builtin_prefetch(&slots_[get_first_position(hash)]); }
   // Returns the last write to `key` at or below `max_index`, or null.
-  const BufferedWrite* find_write(std::string_view key, Index max_index) const;
+  const BufferedWrite* find_write(std::string_view key, size_t hash, Index max_index) const;
   // Oldest first.
   std::span<const BufferedWrite* const> get_writes() const { return writes_; }
   // The first byte of each write's key.
@@ -40,31 +48,30 @@ class WriteSegment {
   bool is_full() const { return byte_count_ >= capacity_bytes_ || writes_.size() >= capacity_count_; }
 
  private:
-  // The index stores no keys, but finds them in the writes.
-  struct Slot {
-    mutable const BufferedWrite* write;
-
-    operator std::string_view() const { return write->get_key(); }  // NOLINT(google-explicit-constructor)
-  };
-  struct KeyHash : absl::Hash<std::string_view> {
-    using is_transparent = void;
-  };
-  struct KeyEqual : std::equal_to<std::string_view> {
-    using is_transparent = void;
+  struct Match {
+    size_t position = 0;
+    const BufferedWrite* write = nullptr;  // If it is null, the slot is empty.
   };
 
+  size_t get_first_position(size_t hash) const { return static_cast<__uint128_t>(hash) * slots_.size() >> 64; }
+  Match find_slot(std::string_view key, size_t hash) const;
+  void set_slot(size_t position, size_t hash, const BufferedWrite* write);
   char* allocate_bytes(size_t byte_count);
 
-  const size_t capacity_bytes_;
-  const size_t capacity_count_;  // Up to it, no container grows.
-  size_t byte_count_ = 0;
+  // A hash table with linear probing. A slot is 0, or the address of a key's last write with 16 bits of its hash,
+  // so a lookup of an absent key misses the CPU's cache once, and takes no lock.
+  std::vector<std::atomic<uint64_t>> slots_;
   Index min_index_;
+
+  // Lookups read none of the rest, which each write changes.
+  alignas(kCacheLineBytes) const size_t capacity_bytes_;
+  size_t capacity_count_;  // Up to it, no container grows.
+  size_t byte_count_ = 0;
   Index last_index_;
   std::span<char> free_bytes_;  // In one of `chunks_`.
   std::vector<std::unique_ptr<char[]>> chunks_;
   std::vector<const BufferedWrite*> writes_;
   std::string kinds_;
-  absl::flat_hash_set<Slot, KeyHash, KeyEqual> last_writes_;
 };
 
 }  // namespace quorate::storage

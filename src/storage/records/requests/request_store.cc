@@ -1,5 +1,7 @@
 #include "storage/records/requests/request_store.h"
 
+#include <shared_mutex>
+
 #include "base/metrics.h"
 #include "storage/disk_wait.h"
 #include "storage/records/requests/request_batch.h"
@@ -42,16 +44,20 @@ std::optional<std::string> RequestStore::read_record(std::string_view key, Index
   static auto& disk_lookup_count = metrics::get_counter(
       "quorate_request_disk_lookups_total", "Lookups of request IDs that a filter has passed on to the disk");
   const KeyHash hash = hash_key(key, hash_seed_);
-  const std::shared_ptr<const Version> version = get_version();
   const bool is_expiring = parse_request_time_ms(key).has_value();
-  for (const Generation& generation : version->generations) {
-    if (generation.filter && generation.entry.is_expiring == is_expiring)
-      generation.filter->prefetch_hash(hash);
-  }
+  const auto may_have_key = [&](const Generation& generation) {
+    return generation.entry.is_expiring == is_expiring && generation.may_contain_hash(hash);
+  };
+  // Most keys are new. They need no reference to the version, whose count all workers would write.
+  std::shared_lock lock(version_mutex_);
+  prefetch_filters(hash, is_expiring);
+  if (!version_->legacy && std::ranges::none_of(version_->generations, may_have_key)) return std::nullopt;
+  const std::shared_ptr<const Version> version = version_;
+  lock.unlock();
   std::optional<Index> last_index;
   std::optional<std::string> value;
   for (const Generation& generation : version->generations) {
-    if (generation.entry.is_expiring != is_expiring || !generation.may_contain_hash(hash)) continue;
+    if (!may_have_key(generation)) continue;
     disk_lookup_count.Increment();
     const DiskWait wait(on_disk_read_);
     generation.visit_candidates(hash, [&](const RequestWrite& write) {
@@ -62,6 +68,17 @@ std::optional<std::string> RequestStore::read_record(std::string_view key, Index
   }
   if (last_index || !version->legacy || key < version->legacy_cursor) return value;
   return version->legacy->read_record(key);
+}
+
+void RequestStore::prefetch_record(std::string_view key) const {
+  const std::shared_lock lock(version_mutex_);
+  prefetch_filters(hash_key(key, hash_seed_), parse_request_time_ms(key).has_value());
+}
+
+void RequestStore::prefetch_filters(KeyHash hash, bool is_expiring) const {
+  for (const Generation& generation : version_->generations) {
+    if (generation.filter && generation.entry.is_expiring == is_expiring) generation.filter->prefetch_hash(hash);
+  }
 }
 
 void RequestStore::visit_writes(Index max_index, WriteVisitor visitor) const {
@@ -169,7 +186,7 @@ uint64_t RequestStore::get_stored_bytes() const {
 }
 
 std::shared_ptr<const RequestStore::Version> RequestStore::get_version() const {
-  const std::lock_guard lock(version_mutex_);
+  const std::shared_lock lock(version_mutex_);
   return version_;
 }
 

@@ -10,7 +10,7 @@
 #include <set>
 #include <thread>
 
-#include "base/adaptive_mutex.h"
+#include "storage/pages/sharded_mutex.h"
 #include "storage/records/requests/generation.h"
 
 namespace quorate::storage {
@@ -53,6 +53,8 @@ class RequestStore {
 
   // Returns the value of the last write to `key` at or below `max_index`.
   std::optional<std::string> read_record(std::string_view key, Index max_index) const;
+  // Starts loading into the CPU's cache the filters that read_record will test.
+  void prefetch_record(std::string_view key) const;
   // Visits every write of a value up to `max_index`, in no particular order.
   void visit_writes(Index max_index, WriteVisitor visitor) const;
 
@@ -84,6 +86,8 @@ class RequestStore {
   class Batch;
 
   std::shared_ptr<const Version> get_version() const;
+  // Requires `version_mutex_`.
+  void prefetch_filters(KeyHash hash, bool is_expiring) const;
   // Publishes a changed copy of the version. Requires `mutex_`.
   void change_version(absl::FunctionRef<void(Version&)> change);
   void add_batch(Batch& batch, absl::FunctionRef<void(Version&)> change);
@@ -107,7 +111,7 @@ class RequestStore {
   const std::function<void(bool)> on_disk_read_;
   const uint64_t hash_seed_;
 
-  mutable AdaptiveMutex version_mutex_;  // Locked after `mutex_`. Either allows reading `version_`.
+  mutable ShardedMutex version_mutex_;  // Locked after `mutex_`. Either allows reading `version_`.
   std::shared_ptr<const Version> version_;
 
   std::mutex append_mutex_;  // Locked before `mutex_`. Keeps the generations in the order of their addresses.

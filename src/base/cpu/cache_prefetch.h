@@ -1,0 +1,24 @@
+// Hints that load memory into the CPU's cache. They accept any address.
+#pragma once
+
+#include <cstddef>
+
+namespace quorate {
+
+// Also takes the cache line away from other cores. Without -mprfchw, __builtin_prefetch only reads it.
+inline void prefetch_for_write(const void* address) {
+#ifdef __x86_64__
+  asm("prefetchw %a0" : : "p"(address));
+#else
+  __builtin_prefetch(address, /*rw=*/1);
+#endif
+}
+
+inline void prefetch_bytes(const void* address, size_t byte_count) {
+  constexpr size_t kLineBytes = 64;
+  const auto* const bytes = static_cast<const char*>(address);
+  for (size_t offset = 0; offset < byte_count; offset += kLineBytes) __builtin_prefetch(bytes + offset);
+  __builtin_prefetch(bytes + byte_count - 1);
+}
+
+}  // namespace quorate

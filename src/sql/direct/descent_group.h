@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/direct/seek_template.h"
+#include "storage/pages/page_store.h"
+
+namespace quorate::sql::direct {
+
+// Loads into the CPU's cache what the searches of several statements will read. One search is a chain of about
+// 20 dependent cache misses, so all advance together, a step at a time, and their misses overlap. It reads only
+// cached pages, in their newest versions. Not thread-safe.
+class DescentGroup {
+ public:
+  struct WrittenLeaf {
+    uint32_t tag = 0;
+    const void* contents = nullptr;  // Only for a prefetch: the version may have been freed.
+  };
+
+  // `seek` and `parameters` must stay valid until descend_trees returns.
+  void add_seek(const SeekTemplate& seek, std::span<const Value> parameters, uint32_t tag);
+  // Runs and forgets the added searches, and calls `on_level` with the pages of each level. Returns the leaves
+  // that will be copied, of which it has loaded only the header, ordered by tag. They stay valid until the next
+  // call.
+  std::span<const WrittenLeaf> descend_trees(storage::PageStore& store,
+                                             absl::FunctionRef<void(std::span<const PageNumber>)> on_level);
+
+ private:
+  static constexpr size_t kMaxFieldCount = 4;
+
+  struct Descent {
+    const SeekTemplate* seek = nullptr;
+    uint32_t tag = 0;
+    uint32_t field_count = 0;
+    std::array<Datum, kMaxFieldCount> fields;
+  };
+
+  // Replaces `numbers_` by the pages of the next level.
+  void search_level();
+
+  std::vector<Descent> descents_;
+  std::vector<std::vector<Value>> converted_keys_;  // They back some of the fields.
+  std::vector<WrittenLeaf> written_leaves_;
+  // These have an element for each descent that has not ended.
+  std::vector<const Descent*> active_;
+  std::vector<PageNumber> numbers_;
+  std::vector<const storage::PageBytes*> pages_;
+  std::vector<GroupedSearch> searches_;
+};
+
+}  // namespace quorate::sql::direct
