@@ -46,7 +46,8 @@ WorkGroup::WorkGroup(Replica& replica, std::span<const std::string_view> encoded
   state_.accesses.clear();
   state_.last_statement = nullptr;
   // Another core has written them.
-  for (const std::string_view work : encoded_works) prefetch_bytes(work.data(), std::min(work.size(), kMaxWorkBytes));
+  for (const std::string_view work : encoded_works)
+    prefetch_bytes(work.data(), std::min(work.size(), kMaxWorkBytes));
   for (uint32_t position = 0; position < encoded_works.size(); ++position) {
     if (encoded_works[position].empty() || encoded_works[position].size() > kMaxWorkBytes) continue;
     try {
@@ -55,7 +56,8 @@ WorkGroup::WorkGroup(Replica& replica, std::span<const std::string_view> encoded
       continue;
     }
     state_.is_decoded.set(position);
-    if (const auto* command = std::get_if<sql::Command>(&state_.works[position])) prefetch_command(*command, position);
+    if (const auto* command = std::get_if<sql::Command>(&state_.works[position]))
+      prefetch_command(*command, position);
   }
   state_.unqueued_leaves =
       state_.descents.descend_trees(replica_.get_pages(), [&](std::span<const storage::PageNumber> numbers) {
@@ -77,7 +79,8 @@ void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position)
     if (accesses == nullptr) continue;
     for (const sql::direct::SeekTemplate& seek : accesses->seeks)
       state_.descents.add_seek(seek, statement.parameters, position);
-    if (const std::string key = accesses->find_request_key(command.user, statement.parameters); !key.empty()) {
+    if (const std::string key = accesses->find_request_key(command.user, statement.parameters);
+        !key.empty()) {
       replica_.get_record_store().prefetch_record(key, reads_records_);
       replica_.get_conflicts().prefetch_resource(make_record_resource(key));
     }

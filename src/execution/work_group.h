@@ -4,9 +4,9 @@
 
 namespace quorate::execution {
 
-// The commands and jobs that a worker executes one after the other. It decodes them together and loads what they
-// will read into the CPU's cache, since a command that misses it step by step spends half of its time waiting.
-// See journal/execution-groups.md. A thread has one at a time.
+// The commands and jobs that a worker executes one after the other. It decodes them together and loads what
+// they will read into the CPU's cache, since a command that misses it step by step spends half of its time
+// waiting. See journal/execution-groups.md. A thread has one at a time.
 class WorkGroup {
  public:
   static constexpr size_t kMaxSize = 16;
@@ -19,8 +19,8 @@ class WorkGroup {
   WorkGroup(const WorkGroup&) = delete;
   ~WorkGroup();
 
-  // Call before executing the work at `position`, in ascending order if possible. Returns null if it is large or
-  // malformed: the caller then decodes it.
+  // Call before executing the work at `position`, in ascending order if possible. Returns null if it is large
+  // or malformed: the caller then decodes it.
   const Work* start_work(size_t position);
 
  private:

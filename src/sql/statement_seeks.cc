@@ -24,10 +24,12 @@ void substitute_parameters(std::vector<SeekTemplate>& seeks, auto substitute) {
 
 }  // namespace
 
-std::string StatementAccesses::find_request_key(const std::string& user, std::span<const Value> parameters) const {
+std::string StatementAccesses::find_request_key(const std::string& user,
+                                                std::span<const Value> parameters) const {
   if (request_id_number == 0 || request_id_number > parameters.size()) return {};
   const auto* request_id = std::get_if<std::string>(&parameters[request_id_number - 1]);
-  if (request_id == nullptr || request_id->empty() || request_id->size() > limits::kMaxRequestIdBytes) return {};
+  if (request_id == nullptr || request_id->empty() || request_id->size() > limits::kMaxRequestIdBytes)
+    return {};
   return make_request_key(user, *request_id);
 }
 

@@ -10,7 +10,8 @@ using enum TaskGroup::State;
 // A group gives its other tasks back once one has taken the first of these, or all together the second.
 constexpr Duration kMaxGroupedTaskDuration = std::chrono::microseconds(500);
 constexpr Duration kMaxGroupDuration = std::chrono::milliseconds(1);
-constexpr size_t kMaxGroupedTaskCount = CommandQueue::kMaxRunningCounts[static_cast<size_t>(Priority::kNormal)];
+constexpr size_t kMaxGroupedTaskCount =
+    CommandQueue::kMaxRunningCounts[static_cast<size_t>(Priority::kNormal)];
 
 }  // namespace
 
@@ -30,8 +31,8 @@ bool Master::run_task() {
   absl::InlinedVector<std::string_view, WorkGroup::kMaxSize> encoded_works;
   for (const TaskGroup::Member& member : group.members) encoded_works.push_back(*member.work);
   WorkGroup works(replica_, encoded_works, /*reads_records=*/true);
-  // Alone, a worker sequences each attempt at once, so that it cannot conflict with the next. Beside others, that
-  // would move dozens of cache lines between cores for each task.
+  // Alone, a worker sequences each attempt at once, so that it cannot conflict with the next. Beside others,
+  // that would move dozens of cache lines between cores for each task.
   run_members(group, works, /*defers_sequencing=*/has_other_workers && group.members.size() > 1, now);
   while (!sequence_members(group)) run_members(group, works, /*defers_sequencing=*/false, Clock::now());
   std::move(unlist_after_exception).Cancel();
@@ -39,8 +40,9 @@ bool Master::run_task() {
 }
 
 void Master::take_tasks(TaskGroup& group, TimePoint now) {
-  const size_t max_count = std::min(WorkGroup::get_target_size(workers_.get_mean_task_time()),
-                                    std::max<size_t>(kMaxGroupedTaskCount / std::max<size_t>(workers_.get_active_count(), 1), 1));
+  const size_t max_count =
+      std::min(WorkGroup::get_target_size(workers_.get_mean_task_time()),
+               std::max<size_t>(kMaxGroupedTaskCount / std::max<size_t>(workers_.get_active_count(), 1), 1));
   while (group.members.size() < max_count) {
     const std::optional<Run> run = scheduler_.start_task(now);
     if (!run) break;
@@ -77,8 +79,8 @@ void Master::run_members(TaskGroup& group, WorkGroup& works, bool defers_sequenc
     member.run.started_at = now;
     const Work* const work = works.start_work(position);
     const auto run_next_attempt = [&](TimePoint attempt_started_at) {
-      return run_attempt(group, member, member.run.task.work == member.work ? work : nullptr, attempt_started_at,
-                         defers_sequencing);
+      return run_attempt(group, member, member.run.task.work == member.work ? work : nullptr,
+                         attempt_started_at, defers_sequencing);
     };
     std::optional<Action> action = run_next_attempt(now);
     while (action == Action::kExecute) action = run_next_attempt(Clock::now());
@@ -93,7 +95,8 @@ bool Master::sequence_members(TaskGroup& group) {
   use_scheduler([&] {
     for (TaskGroup::Member& member : group.members) {
       if (member.state.load(std::memory_order_relaxed) != kExecuted) continue;
-      const Verdict& verdict = verdicts.emplace_back(judge_attempt(member.run, member.executed, member.executed.finished_at));
+      const Verdict& verdict =
+          verdicts.emplace_back(judge_attempt(member.run, member.executed, member.executed.finished_at));
       member.state.store(verdict.action == Action::kExecute ? kWaiting : kEnded, std::memory_order_relaxed);
       has_ended &= verdict.action != Action::kExecute;
     }

@@ -29,8 +29,8 @@ struct ExecutedAttempt {
   std::optional<size_t> statement_alias;  // See sql/statement_statistics.h.
 };
 
-// The tasks that one of the master's workers has taken from the scheduler together. While the worker is held up
-// by one, any thread may give the others back. See journal/execution-groups.md.
+// The tasks that one of the master's workers has taken from the scheduler together. While the worker is held
+// up by one, any thread may give the others back. See journal/execution-groups.md.
 struct TaskGroup {
   enum class State : uint8_t {
     kWaiting,
@@ -42,7 +42,9 @@ struct TaskGroup {
   struct Member {
     explicit Member(const TaskScheduler::Run& started_run) : run(started_run) {}
 
-    bool try_change_state(State expected, State desired) { return state.compare_exchange_strong(expected, desired); }
+    bool try_change_state(State expected, State desired) {
+      return state.compare_exchange_strong(expected, desired);
+    }
 
     TaskScheduler::Run run;
     SharedBytes work;  // Of the task when it was taken.

@@ -6,8 +6,8 @@
 
 namespace quorate::execution {
 
-// The state of each decoded entry that is not installed, by its offset from the first. An entry can start when it
-// waits and its dependency is installed. Not thread-safe.
+// The state of each decoded entry that is not installed, by its offset from the first. An entry can start
+// when it waits and its dependency is installed. Not thread-safe.
 class ReplaySchedule {
  public:
   enum class State : uint8_t { kWaiting, kClaimed, kFinished };
@@ -36,14 +36,15 @@ class ReplaySchedule {
   size_t count_startable_entries(size_t max_offset, size_t max_count) const {
     size_t count = 0;
     size_t offset = 0;
-    for (auto entry = entries_.begin(); entry != entries_.end() && offset <= max_offset && count < max_count; ++entry)
+    for (auto entry = entries_.begin(); entry != entries_.end() && offset <= max_offset && count < max_count;
+         ++entry)
       count += entry->can_start(offset++);
     return count;
   }
 
-  // Claims the first entry that can start, which must exist, and up to `max_count` - 1 waiting ones that follow it
-  // in its batch. Those that cannot start are executed when they are installed, so unless the run is at the front,
-  // they are at most half of it.
+  // Claims the first entry that can start, which must exist, and up to `max_count` - 1 waiting ones that
+  // follow it in its batch. Those that cannot start are executed when they are installed, so unless the run
+  // is at the front, they are at most half of it.
   Run claim_run(size_t max_count) {
     Run run;
     auto entry = entries_.begin();

@@ -13,6 +13,6 @@ std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crash
                                      LogPosition crash_key, std::string_view work,
                                      ReplayingEnvironment& environment, size_t max_overlay_bytes,
                                      std::optional<std::string_view> reserved_pages,
- const Work* decoded_work = nullptr);
+                                     const Work* decoded_work = nullptr);
 
 }  // namespace quorate::execution

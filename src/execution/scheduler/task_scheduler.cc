@@ -129,7 +129,8 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
 }
 
 bool TaskScheduler::is_long_attempt(const AttemptOutcome& outcome) {
-  return outcome.has_used_long_cpu_time || outcome.read_set.size() + outcome.write_set.size() >= kLongTaskResourceCount;
+  return outcome.has_used_long_cpu_time ||
+         outcome.read_set.size() + outcome.write_set.size() >= kLongTaskResourceCount;
 }
 
 TaskScheduler::Action TaskScheduler::validate_attempt(Run& run, const AttemptOutcome& outcome) {

@@ -123,7 +123,8 @@ const uint8_t* find_body(const uint8_t* page, size_t index) {
 }
 
 // Returns 0 unless the first field of the index's cell is a small integer other than `integer`.
-[[gnu::always_inline]] inline int compare_first_integer(const uint8_t* page, const uint8_t* body, int64_t integer) {
+[[gnu::always_inline]] inline int compare_first_integer(const uint8_t* page, const uint8_t* body,
+                                                        int64_t integer) {
   const uint8_t* const record = find_short_record(page, body);
   if (record == nullptr || record[1] - size_t{1} >= 4) return 0;
   const int64_t field = read_integer(record + record[0], record[1]);
@@ -140,7 +141,8 @@ bool starts_with_integer(std::span<const Datum> fields, const KeyOrder& order) {
 }
 
 [[gnu::always_inline]] inline bool is_middle_cell_below_key(const GroupedSearch& search) {
-  if (search.order->is_table()) return read_rowid(search.middle_cell, is_leaf(search.page)) < search.fields[0].integer;
+  if (search.order->is_table())
+    return read_rowid(search.middle_cell, is_leaf(search.page)) < search.fields[0].integer;
   const uint8_t* const body = search.middle_cell + (is_leaf(search.page) ? 0 : kPageNumberBytes);
   int result = starts_with_integer(search.fields, *search.order)
                    ? compare_first_integer(search.page, body, search.fields[0].integer)

@@ -24,8 +24,8 @@ void DescentGroup::add_seek(const SeekTemplate& seek, std::span<const Value> par
   bool needs_conversion = false;
   for (const auto& [operand, type] : seek.key) {
     if (operand.parameter_number > parameters.size()) return;
-    const Datum value =
-        view_value(operand.parameter_number == 0 ? operand.literal : parameters[operand.parameter_number - 1]);
+    const Datum value = view_value(operand.parameter_number == 0 ? operand.literal
+                                                                 : parameters[operand.parameter_number - 1]);
     if (value.size > kMaxFieldBytes) return;
     if (descent.field_count == kMaxFieldCount) continue;
     descent.fields[descent.field_count++] = value;
@@ -34,7 +34,8 @@ void DescentGroup::add_seek(const SeekTemplate& seek, std::span<const Value> par
   if (needs_conversion) {
     const std::vector<Value>& key = converted_keys_.emplace_back(bind_seek(seek, parameters));
     if (key.empty()) return;
-    for (size_t index = 0; index < descent.field_count; ++index) descent.fields[index] = view_value(key[index]);
+    for (size_t index = 0; index < descent.field_count; ++index)
+      descent.fields[index] = view_value(key[index]);
   }
   if (!seek.order.is_table() || descent.fields[0].is_integer()) descents_.push_back(descent);
 }

@@ -7,9 +7,9 @@
 
 namespace quorate::sql::direct {
 
-// Loads into the CPU's cache what the searches of several statements will read. One search is a chain of about
-// 20 dependent cache misses, so all advance together, a step at a time, and their misses overlap. It reads only
-// cached pages, in their newest versions. Not thread-safe.
+// Loads into the CPU's cache what the searches of several statements will read. One search is a chain of
+// about 20 dependent cache misses, so all advance together, a step at a time, and their misses overlap. It
+// reads only cached pages, in their newest versions. Not thread-safe.
 class DescentGroup {
  public:
   struct WrittenLeaf {
@@ -19,9 +19,9 @@ class DescentGroup {
 
   // `seek` and `parameters` must stay valid until descend_trees returns.
   void add_seek(const SeekTemplate& seek, std::span<const Value> parameters, uint32_t tag);
-  // Runs and forgets the added searches, and calls `on_level` with the pages of each level. Returns the leaves
-  // that will be copied, of which it has loaded only the header, ordered by tag. They stay valid until the next
-  // call.
+  // Runs and forgets the added searches, and calls `on_level` with the pages of each level. Returns the
+  // leaves that will be copied, of which it has loaded only the header, ordered by tag. They stay valid until
+  // the next call.
   std::span<const WrittenLeaf> descend_trees(storage::PageStore& store,
                                              absl::FunctionRef<void(std::span<const PageNumber>)> on_level);
 

@@ -53,13 +53,15 @@ class WriteSegment {
     const BufferedWrite* write = nullptr;  // If it is null, the slot is empty.
   };
 
-  size_t get_first_position(size_t hash) const { return static_cast<__uint128_t>(hash) * slots_.size() >> 64; }
+  size_t get_first_position(size_t hash) const {
+    return static_cast<__uint128_t>(hash) * slots_.size() >> 64;
+  }
   Match find_slot(std::string_view key, size_t hash) const;
   void set_slot(size_t position, size_t hash, const BufferedWrite* write);
   char* allocate_bytes(size_t byte_count);
 
-  // A hash table with linear probing. A slot is 0, or the address of a key's last write with 16 bits of its hash,
-  // so a lookup of an absent key misses the CPU's cache once, and takes no lock.
+  // A hash table with linear probing. A slot is 0, or the address of a key's last write with 16 bits of its
+  // hash, so a lookup of an absent key misses the CPU's cache once, and takes no lock.
   std::vector<std::atomic<uint64_t>> slots_;
   Index min_index_;
 

@@ -77,7 +77,8 @@ void RequestStore::prefetch_record(std::string_view key) const {
 
 void RequestStore::prefetch_filters(KeyHash hash, bool is_expiring) const {
   for (const Generation& generation : version_->generations) {
-    if (generation.filter && generation.entry.is_expiring == is_expiring) generation.filter->prefetch_hash(hash);
+    if (generation.filter && generation.entry.is_expiring == is_expiring)
+      generation.filter->prefetch_hash(hash);
   }
 }
 
