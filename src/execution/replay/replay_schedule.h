@@ -17,9 +17,9 @@ class ReplaySchedule {
     size_t count = 0;
   };
 
-  // The entry depends on the one `dependency_distance` before it, or on none if that is 0.
+  // The entry depends on the one `dependency_distance` before it.
   void add_entry(uint32_t dependency_distance, State state, bool ends_batch) {
-    entries_.push_back({dependency_distance == 0 ? UINT32_MAX : dependency_distance, state, ends_batch});
+    entries_.push_back({dependency_distance, state, ends_batch});
   }
   void remove_first_entries(size_t count) { entries_.erase(entries_.begin(), entries_.begin() + count); }
   void remove_last_entry() { entries_.pop_back(); }
