@@ -74,7 +74,10 @@ class Schema {
                                                          const std::string& /*name*/) {
     return std::nullopt;
   }
+  // `type` may also be the enum's array type.
   virtual const EnumType* find_enum(Type /*type*/) { return nullptr; }
+  // The user must exist.
+  virtual Role get_user_role(const std::string& /*name*/) { return Role::kAdmin; }
 
   // Whether SQLite will compile the translation, and so report the errors that the translator leaves to it.
   virtual bool is_checked_by_sqlite() const { return true; }

@@ -12,7 +12,9 @@
 namespace quorate::sql {
 namespace {
 
-void set_parameter_types(Translation& translation, const ResolverContext& context) {
+// Sets the parameter types and the accesses.
+void complete_translation(Translation& translation, ResolverContext& context) {
+  translation.accesses = std::move(context.accesses);
   for (const DeclaredType& parameter : context.parameters)
     translation.parameter_types.push_back(parameter.type);
 }
@@ -69,7 +71,7 @@ Translation translate_copy_from(const CopyDetails& copy, Schema& schema) {
       fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", quote_identifier(copy.table),
                   quote_identifiers(names), fmt::join(parameters, ", ")),
       context);
-  set_parameter_types(translation, context);
+  complete_translation(translation, context);
   for (size_t index = 0; index < names.size(); ++index) {
     const Type type = translation.parameter_types[index];
     translation.columns.push_back({names[index], type == Type::kUnknown ? Type::kText : type});
@@ -144,7 +146,7 @@ Translation translate_with_parameters(std::string_view body, const ParsedStateme
   }
   translation.parameter_columns = std::move(context.parameter_columns);
   translation.parameter_assignments = std::move(context.parameter_assignments);
-  set_parameter_types(translation, context);
+  complete_translation(translation, context);
   return translation;
 }
 
@@ -168,7 +170,7 @@ Translation translate_procedure_statement(std::string_view text, const Procedure
   for (const ProcedureParameter& parameter : procedure.parameters)
     context.parameters.push_back(parameter.type);
   Translation translation = translate_generated_statement(text, context);
-  set_parameter_types(translation, context);
+  complete_translation(translation, context);
   return translation;
 }
 

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "dialect/schema.h"
 #include "dialect/types/value_type.h"
+#include "dialect/privilege.h"
 
 namespace quorate::sql {
 
@@ -68,6 +69,7 @@ struct Translation {
   // Of ADD COLUMN: the table constraints to append afterwards, each behind a comma.
   std::string added_constraints;
   std::vector<SourceMapping> source_map;
+  std::vector<RelationAccess> accesses;  // Those of `steps` too.
 };
 
 // Translates a kRead, kWrite, kDdl or kCall statement. `parsed` is parse_statement(text). The columns of a

@@ -5,6 +5,7 @@
 #include "sql/request_ids/former_procedures.h"
 #include "sql/schema/dropped_columns.h"
 #include "sqlite/authorizer.h"
+#include "sql/privilege_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -53,6 +54,7 @@ void remove_numeric_scales(const ProcedureDetails& procedure, std::span<Value> a
 
 void call_procedure(TransactionContext& context, ProcedurePlan& procedure, std::span<const Value> arguments,
                     StatementResult* result) {
+  check_privileges(context, ObjectKind::kProcedure, procedure.get_details().name, kExecute);
   const size_t statement_count = procedure.get_details().statements.size();
   for (size_t index = 0; index < statement_count; ++index) {
     procedure.compile_statement(context, index)

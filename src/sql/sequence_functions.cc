@@ -10,6 +10,7 @@
 #include "sql/schema/definition_support.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/nondeterministic_error.h"
+#include "sql/privilege_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -40,8 +41,7 @@ KeyDraw describe_key_draw(TransactionContext& context, const std::string& first_
           .follows_query = std::ranges::any_of(context.sequences.queried_tables, has_sequence)};
 }
 
-int64_t draw_value(TransactionContext& context, const std::string& first_counter,
-                   int64_t max_value = INT64_MAX) {
+int64_t draw_value(TransactionContext& context, const std::string& first_counter, bool is_named = false) {
   context.check_may_write("nextval()", Role::kReadWrite);
   if (!is_sequence_name(first_counter)) {
     throw SqlException(sqlstate::kUndefinedTable,
@@ -50,36 +50,37 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   context.has_drawn_serial_key = true;
   const SequenceState& state = get_state(context, first_counter);
   const KeyDraw key = describe_key_draw(context, first_counter);
-  int64_t value = 0;
-  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter, key), &value) ||
-      value > max_value) {
+  // A sequence with other options than the defaults has left its first counter. A column checks its own range.
+  const SequenceOptions options =
+      is_named || state.counter != first_counter ? context.schema.get_counter_options(first_counter) : SequenceOptions();
+  const int64_t step_count = context.inputs.draw_sequence_value(state.counter, key);
+  const std::optional<int64_t> value = options.advance_value(state.offset, step_count);
+  if (!value) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
-                       "nextval: reached maximum value of the sequence");
+                       fmt::format("nextval: reached {} value of the sequence", options.increment > 0 ? "maximum" : "minimum"));
   }
-  return value;
+  if (is_named && context.inputs.is_recording() && !context.sequences.calls_setval)
+    context.sequences.cached_values[state.counter] = step_count;
+  return *value;
 }
 
 Value draw_named_value(TransactionContext& context, std::span<Value> arguments) {
   const ColumnSequence& sequence = context.schema.get_sequence(get_text(arguments[0]));
-  const std::string& first_counter = sequence.counter;
-  const int64_t max_value = sequence.max_value;
-  if (!context.inputs.is_recording()) return draw_value(context, first_counter, max_value);
-  const SequenceState& state = get_state(context, first_counter);
+  check_privileges(context, ObjectKind::kSequence, sequence.name, kUsage | kUpdate);
   // A cached value may be below keys that were issued earlier, so setval must not start from it.
-  if (context.sequences.calls_setval) {
+  if (context.inputs.is_recording() && context.sequences.calls_setval) {
+    const SequenceState& state = get_state(context, sequence.counter);
     context.inputs.discard_cached_values(state.counter);
     context.sequences.cached_values.erase(state.counter);
   }
-  const int64_t value = draw_value(context, first_counter, max_value);
-  if (!context.sequences.calls_setval) context.sequences.cached_values[state.counter] = value - state.offset;
-  return value;
+  return draw_value(context, sequence.counter, /*is_named=*/true);
 }
 
 // `value` may be computed from the result of an earlier nextval. Throws unless that was the highest one
 // issued.
-void check_cached_value(TransactionContext& context, const SequenceState& state, int64_t value) {
+void check_cached_value(TransactionContext& context, const SequenceState& state, int64_t value, int64_t increment) {
   const auto cached = context.sequences.cached_values.extract(state.counter);
-  if (cached.empty() || value - state.offset < cached.mapped()) return;
+  if (cached.empty() || (__int128{value} - state.offset) / increment < cached.mapped()) return;
   const SequenceRange run = context.inputs.discard_cached_values(state.counter);
   if (cached.mapped() >= run.first && context.inputs.draw_sequence_value(state.counter) == run.last + 1)
     return;
@@ -91,7 +92,7 @@ void check_cached_value(TransactionContext& context, const SequenceState& state,
 
 // The expectation makes the master choose the counter of `state`, which has not been drawn from yet.
 Statement make_update(const SequenceProgress& sequences, const std::string& first_counter,
-                      const SequenceState& state) {
+                      const SequenceState& state, const SequenceOptions& options) {
   std::vector<SequenceValue> entries = {get_sequence_name_draw(state.counter),
                                         {std::string(kCallPrefix) + first_counter, state.offset},
                                         {fmt::format("{}{} {}", kRequiredStatePrefix, first_counter,
@@ -99,11 +100,12 @@ Statement make_update(const SequenceProgress& sequences, const std::string& firs
   for (const std::string& key : {sequences.block_request_key, sequences.last_request_key}) {
     if (!key.empty()) entries.push_back({std::string(kUnusedRequestPrefix) + key});
   }
-  const int64_t value = std::max<int64_t>(state.offset, 1);
+  const bool is_called = options.is_in_range(state.offset);
+  const int64_t value = is_called ? state.offset : state.offset + options.increment;
   Hasher hasher;
   hasher.add_result({.tag = "SELECT 1", .columns = {{"setval", Type::kInt8}}, .values = {value}});
   return {.text = "SELECT setval($1, $2, $3)",
-          .parameters = {first_counter, value, int64_t{state.offset != 0}},
+          .parameters = {first_counter, value, int64_t{is_called}},
           .expectation =
               Expectation{.sequence_values = std::move(entries), .result_digest = hasher.take_digest()}};
 }
@@ -128,19 +130,20 @@ void check_update_precondition(TransactionContext& context, std::string_view ent
 Value set_value(TransactionContext& context, std::span<Value> arguments) {
   context.check_may_write("setval()", Role::kReadWrite);
   const ColumnSequence& sequence = context.schema.get_sequence(get_text(arguments[0]));
+  check_privileges(context, ObjectKind::kSequence, sequence.name, kUpdate);
   convert_value(arguments[1], Type::kInt8);
   const int64_t value = std::get<int64_t>(arguments[1]);
-  if (value < 1 || value > sequence.max_value) {
+  if (!sequence.options.is_in_range(value)) {
     throw SqlException(
         sqlstate::kNumericValueOutOfRange,
         fmt::format("setval: value {} is out of bounds for sequence \"{}\"", value, sequence.name));
   }
   if (arguments.size() == 3) convert_value(arguments[2], Type::kBoolean);
   const bool is_called = arguments.size() == 2 || std::get<int64_t>(arguments[2]) != 0;
-  const SequenceValue call{std::string(kCallPrefix) + sequence.counter, is_called ? value : value - 1};
+  const SequenceValue call{std::string(kCallPrefix) + sequence.counter, is_called ? value : get_restart_offset(value, sequence.options)};
   if (context.inputs.is_recording()) {
     const SequenceState& replaced = get_state(context, sequence.counter);
-    check_cached_value(context, replaced, value);
+    check_cached_value(context, replaced, value, sequence.options.increment);
     if (!context.sequences.changed.contains(sequence.counter))
       context.sequences.replaced_counters[sequence.counter] = replaced.counter;
     context.inputs.record_value(
@@ -154,13 +157,8 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   return value;
 }
 
-// No committed key exceeds the result, which includes the values that nodes have reserved.
-Value read_last_value(TransactionContext& context, std::span<Value> arguments) {
-  const SequenceState& state = get_state(context, get_text(arguments[0]));
-  const std::optional<std::string> record = context.records.read_record(make_sequence_key(state.counter));
-  int64_t value = 0;
-  return __builtin_add_overflow(state.offset, record ? decode<int64_t>(*record) : 0, &value) ? INT64_MAX
-                                                                                             : value;
+Value read_offset(TransactionContext& context, std::span<Value> arguments) {
+  return read_last_offset(context, get_text(arguments[0]));
 }
 
 Value get_sequence_name(TransactionContext& context, std::span<Value> arguments) {
@@ -176,6 +174,24 @@ Value get_sequence_name(TransactionContext& context, std::span<Value> arguments)
 }
 
 }  // namespace
+
+int64_t get_restart_offset(int64_t value, const SequenceOptions& options) {
+  int64_t offset = 0;
+  if (__builtin_sub_overflow(value, options.increment, &offset)) {
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "starting a sequence within one increment of the limit of bigint is not supported");
+  }
+  return offset;
+}
+
+int64_t read_last_offset(TransactionContext& context, const std::string& first_counter) {
+  const SequenceState& state = get_state(context, first_counter);
+  const std::optional<std::string> record = context.records.read_record(make_sequence_key(state.counter));
+  if (!record) return state.offset;
+  const SequenceOptions& options = context.schema.get_counter_options(first_counter);
+  return options.advance_value(state.offset, decode<int64_t>(*record))
+      .value_or(options.increment > 0 ? options.get_maximum() : options.get_minimum());
+}
 
 void write_sequence_states(TransactionContext& context, const SequenceChanges& states) {
   if (states.empty()) return;
@@ -200,7 +216,7 @@ void register_sequence_functions(TransactionContext& context) {
         });
   };
   add_strict_function("nextval", 1, draw_named_value);
-  add_strict_function("quorate_last_value", 1, read_last_value);
+  add_strict_function("quorate_last_value", 1, read_offset);
   add_strict_function("setval", 2, set_value);
   add_strict_function("setval", 3, set_value);
   add_strict_function("pg_get_serial_sequence", 2, get_sequence_name);
@@ -236,7 +252,7 @@ SequenceChanges accept_changed_sequences(TransactionContext& context) {
     sequences.replayed.erase(first_counter);
     sequences.stored[first_counter] = new_states[first_counter] = state;
     if (context.inputs.is_recording())
-      sequences.updates.push_back(make_update(sequences, first_counter, state));
+      sequences.updates.push_back(make_update(sequences, first_counter, state, context.schema.get_counter_options(first_counter)));
   }
   return new_states;
 }

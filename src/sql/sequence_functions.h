@@ -19,6 +19,12 @@ void register_sequence_functions(TransactionContext& context);
 // see.
 void record_queried_tables(TransactionContext& context, std::span<const std::string> tables);
 
+// The offset of a new counter whose first draw gives `value`.
+int64_t get_restart_offset(int64_t value, const SequenceOptions& options);
+// The offset of a new counter that continues behind all values that have been drawn, or that nodes have
+// reserved. It is outside the sequence's range if its first value is next.
+int64_t read_last_offset(TransactionContext& context, const std::string& first_counter);
+
 // Points each sequence at its new counter, in the running transaction.
 void write_sequence_states(TransactionContext& context, const SequenceChanges& states);
 

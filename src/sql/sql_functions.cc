@@ -42,6 +42,17 @@ Value make_random_blob(Inputs& inputs, Value& size_argument) {
   return blob;
 }
 
+// pgcrypto's gen_random_bytes, with its limit.
+Value make_bounded_random_blob(Inputs& inputs, Value& size_argument) {
+  constexpr int64_t kMaxSize = 1024;
+  convert_value(size_argument, Type::kInt8);
+  const auto* size = std::get_if<int64_t>(&size_argument);
+  if (size == nullptr) return {};
+  if (*size < 1 || *size > kMaxSize)
+    throw SqlException(sqlstate::kDataException, fmt::format("gen_random_bytes takes a length from 1 to {}", kMaxSize));
+  return make_random_blob(inputs, size_argument);
+}
+
 Value make_random_uuid(Inputs& inputs) {
   std::array<uint8_t, 16> bytes{};
   inputs.fill_random_bytes(bytes);
@@ -99,6 +110,8 @@ void register_sql_functions(TransactionContext& context) {
   add_function("quorate_random", 0, [&](auto) { return make_random_fraction(context.inputs); });
   add_function("randomblob", 1,
                [&](auto arguments) { return make_random_blob(context.inputs, arguments[0]); });
+  add_function("quorate_gen_random_bytes", 1,
+               [&](auto arguments) { return make_bounded_random_blob(context.inputs, arguments[0]); });
   add_function("gen_random_uuid", 0, [&](auto) { return make_random_uuid(context.inputs); });
   add_function("current_user", 0, [&](auto) { return context.user; });
   register_sequence_functions(context);

@@ -46,7 +46,7 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
     children[entry.parent_oid].push_back(&entry);
     if (entry.kind == kSchema) schemas_.push_back(entry);
     if (entry.kind == kSequence) sequence_names_[entry.source] = entry.name;
-    if (entry.kind == kUser) users_.push_back(entry);
+    if (entry.kind == kUser) users_.emplace_back(entry).number = static_cast<int64_t>(schema.get_user_role(entry.name));
     if (entry.kind == kProcedure) procedures_.push_back({entry, *schema.find_procedure(entry.name)});
   }
   if (find_entry(kPublicSchemaOid) == nullptr) {
@@ -54,7 +54,7 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
         schemas_.begin(),
         {.oid = kPublicSchemaOid, .kind = kSchema, .name = "public", .comment = "standard public schema"});
   }
-  users_.insert(users_.begin(), {.oid = kAdminOid, .kind = kUser, .name = "admin"});
+  users_.insert(users_.begin(), {.oid = kAdminOid, .kind = kUser, .name = "admin", .number = static_cast<int64_t>(Role::kAdmin)});
 
   for (const CatalogEntry& entry : entries_) {
     if (entry.kind == kSequence && entry.parent_oid == 0) add_sequence(schema, entry, nullptr);
@@ -166,6 +166,7 @@ void Catalog::add_sequence(Schema& schema, const CatalogEntry& entry, CatalogRel
   for (CatalogColumn& column : table->columns) {
     if (column.entry.number != entry.number) continue;
     column.default_text.clear();
+    column.sequence_oid = entry.oid;
     if (column.identity == '\0') column.identity = 'd';
   }
 }
@@ -208,6 +209,17 @@ const CatalogConstraint* Catalog::find_constraint(int64_t oid) const {
 const CatalogEnum* Catalog::find_enum(int64_t oid) const {
   const auto found = std::ranges::find(enums_, oid, [](const CatalogEnum& type) { return type.entry.oid; });
   return found != enums_.end() ? &*found : nullptr;
+}
+
+std::string Catalog::get_user_name(int64_t oid) const {
+  const auto user = std::ranges::find(users_, oid, &CatalogEntry::oid);
+  return user != users_.end() ? user->name : "";
+}
+
+std::vector<CatalogEntry> Catalog::list_entries(ObjectKind kind) const {
+  std::vector<CatalogEntry> entries;
+  std::ranges::copy_if(entries_, std::back_inserter(entries), [&](const CatalogEntry& entry) { return entry.kind == kind; });
+  return entries;
 }
 
 const CatalogEntry* Catalog::find_entry(int64_t oid) const {

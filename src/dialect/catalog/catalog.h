@@ -20,6 +20,7 @@ struct CatalogColumn {
   char generated = '\0';     // 's' if it is stored, or 'v'.
   char identity = '\0';      // 'a' for ALWAYS, or 'd'.
   std::string name;
+  int64_t sequence_oid = 0;  // Of an identity column.
 };
 
 struct CatalogRelation;
@@ -80,6 +81,8 @@ class Catalog {
 
   const std::vector<CatalogEntry>& get_schemas() const { return schemas_; }
   const std::vector<CatalogEntry>& get_users() const { return users_; }
+  // Those of one kind, which need no description beyond their entries.
+  std::vector<CatalogEntry> list_entries(ObjectKind kind) const;
   const std::deque<CatalogRelation>& get_relations() const { return relations_; }
   const std::deque<CatalogConstraint>& get_constraints() const { return constraints_; }
   const std::vector<CatalogEnum>& get_enums() const { return enums_; }
@@ -91,6 +94,11 @@ class Catalog {
   const CatalogConstraint* find_constraint(int64_t oid) const;
   const CatalogEnum* find_enum(int64_t oid) const;
   const CatalogEntry* find_entry(int64_t oid) const;
+
+  // Empty if there is no such user.
+  std::string get_user_name(int64_t oid) const;
+  // `user` is one of get_users.
+  static Role get_role(const CatalogEntry& user) { return static_cast<Role>(user.number); }
 
  private:
   using Children = absl::flat_hash_map<int64_t, std::vector<const CatalogEntry*>>;

@@ -18,6 +18,10 @@ enum class ObjectKind : char {
   kEnum = 'e',
   kProcedure = 'p',
   kUser = 'u',
+  kFunction = 'f',
+  kExtension = 'x',
+  // ALTER DEFAULT PRIVILEGES. `name` is the schema's, or empty for all, and `number` the objects' kind.
+  kDefaultPrivileges = 'd',
   // These have a parent.
   kColumn = 'a',
   kKey = 'k',         // A primary key or a unique constraint. Its index has the next OID.
@@ -38,11 +42,18 @@ inline constexpr int64_t kFirstUserOid = 16384;
 namespace property {
 // Of a column: some rows may be older than it, and so take its value from the table's text.
 inline constexpr const char* kAdded = "added";
+// Of the schema public: DROP SCHEMA has emptied it, so CREATE SCHEMA may name it. It remains usable.
+inline constexpr const char* kDropped = "dropped";
 // Of a sequence: it belongs to an identity column. A serial column's lacks it.
 inline constexpr const char* kIdentity = "identity";
 inline constexpr const char* kNotValid = "not_valid";
 inline constexpr const char* kSequenceStart = "start";
 inline constexpr const char* kSequenceType = "type";
+// Of a sequence, if they are not the defaults.
+inline constexpr const char* kSequenceIncrement = "increment";
+inline constexpr const char* kSequenceMinimum = "minimum";
+inline constexpr const char* kSequenceMaximum = "maximum";
+inline constexpr const char* kSequenceCycle = "cycle";
 // Of a source with a literal timestamp: the session's zone at its creation, unless that was UTC.
 inline constexpr const char* kTimeZone = "time_zone";
 }  // namespace property

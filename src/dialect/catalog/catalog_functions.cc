@@ -13,6 +13,7 @@
 #include "dialect/signatures/signature.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/types/conversion.h"
+#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -133,8 +134,8 @@ Value check_visibility(Context context, Arguments arguments) {
 
 Value get_user_name(Context context, Arguments arguments) {
   const int64_t oid = get_integer_argument(arguments[0]);
-  const auto user = std::ranges::find(context.catalog.get_users(), oid, &CatalogEntry::oid);
-  return user != context.catalog.get_users().end() ? user->name : fmt::format("unknown (OID={})", oid);
+  const std::string name = context.catalog.get_user_name(oid);
+  return !name.empty() ? name : fmt::format("unknown (OID={})", oid);
 }
 
 template <Type type>
@@ -160,17 +161,52 @@ Value list_current_schemas(Context context, Arguments arguments) {
   return format_array(names, kText);
 }
 
-// A role has its privileges on all objects. The last argument lists privileges, of which any suffices.
+const CatalogEntry& get_user(Context context, const Value& name_or_oid) {
+  static const CatalogEntry kPublic{.oid = kPublicGranteeOid, .number = static_cast<int64_t>(Role::kReadWrite), .properties = {{property::kGrantsOnly, ""}}};
+  for (const CatalogEntry& user : context.catalog.get_users()) {
+    if (name_or_oid == Value(user.name) || name_or_oid == Value(user.oid)) return user;
+  }
+  if (name_or_oid == Value("public")) return kPublic;
+  throw SqlException(sqlstate::kUndefinedObject, "the role does not exist");
+}
+
+Grantee get_grantee(Context context, const Value& name_or_oid) {
+  const CatalogEntry& user = get_user(context, name_or_oid);
+  return make_grantee(user, Catalog::get_role(user), context.catalog.get_users());
+}
+
+// The arguments are a user unless it is the current one, an object of `type`, `column_count` columns, and a list
+// of privileges, of which any suffices. kText stands for the database.
+template <Type type, size_t column_count = 0>
 Value check_privilege(Context context, Arguments arguments) {
-  for (const auto item : absl::StrSplit(to_lower(get_text_argument(arguments.back())), ',')) {
-    const Token privilege{.text = strip_whitespace({item.data(), item.size()})};
-    const Role required_role = privilege.is_any({"select", "usage", "connect"}) ? Role::kReadOnly
-                               : privilege.is_any({"insert", "update", "delete", "truncate", "execute"})
-                                   ? Role::kReadWrite
-                                   : Role::kAdmin;
-    if (context.role >= required_role) return int64_t{1};
+  const bool has_user = arguments.size() == 3 + column_count;
+  const Grantee grantee = get_grantee(context, has_user ? arguments[0] : Value(std::string(context.user)));
+  const int64_t oid = type == kText ? 0 : get_oid(context, arguments[has_user ? 1 : 0], type);
+  const CatalogEntry* object = oid == kPublicSchemaOid ? &context.catalog.get_schemas().front() : context.catalog.find_entry(oid);
+  if (object == nullptr && oid >= kFirstUserOid) return {};
+  const Privileges privileges = object != nullptr ? get_privileges(*object, grantee) : kSelect | kUsage | kExecute;
+  for (const auto item : absl::StrSplit(get_text_argument(arguments.back()), ',')) {
+    const Token name{.text = strip_whitespace({item.data(), item.size()})};
+    if (grantee.role == Role::kAdmin || name.is("CONNECT") || (privileges & parse_privilege(name.text)) != 0) return int64_t{1};
   }
   return int64_t{0};
+}
+
+// pg_has_role. The arguments are a user unless it is the current one, a role, and a kind of membership.
+Value check_membership(Context context, Arguments arguments) {
+  const Grantee grantee = get_grantee(context, arguments.size() == 3 ? arguments[0] : Value(std::string(context.user)));
+  const int64_t role_oid = get_user(context, arguments[arguments.size() - 2]).oid;
+  return int64_t{grantee.role == Role::kAdmin || std::ranges::count(grantee.oids, role_oid) != 0};
+}
+
+// Takes PostgreSQL's letter for a kind of object, and the OID of its owner.
+Value format_default_acl(Context context, Arguments arguments) {
+  const std::string& letter = get_text_argument(arguments[0]);
+  const int64_t owner_oid = get_integer_argument(arguments[1]);
+  if (letter.size() != 1 || !contains_character("rsnfT", letter[0])) return {};
+  constexpr std::array kKinds = {ObjectKind::kTable, ObjectKind::kSequence, ObjectKind::kSchema, ObjectKind::kProcedure, ObjectKind::kEnum};
+  const CatalogEntry object{.kind = kKinds.at(std::string_view("rsnfT").find(letter[0])), .properties = {{property::kOwner, std::to_string(owner_oid)}}};
+  return format_acl(list_grants(object), owner_oid, context.catalog.get_users());
 }
 
 Value get_setting(Context context, Arguments arguments) {
@@ -197,7 +233,7 @@ Value return_false(Context /*context*/, Arguments /*arguments*/) {
 }
 
 const std::vector<CatalogFunction>& get_functions() {
-  static const std::vector<std::vector<Type>> kObjectAndPrivilege = {{kOid, kText}, {kText, kText}};
+  static const std::vector<std::vector<Type>> kObjectAndPrivilege = {{kOid, kText}, {kText, kText}, {kText, kOid, kText}, {kText, kText, kText}, {kOid, kOid, kText}, {kOid, kText, kText}};
   static const std::vector<CatalogFunction> kFunctions = {
       {"format_type", {{kOid, kInt4}}, kText, format_type},
       {"pg_get_expr", {{kText, kOid}, {kText, kOid, kBoolean}}, kText, get_expression},
@@ -239,15 +275,17 @@ const std::vector<CatalogFunction>& get_functions() {
          return format_identifier(get_text_argument(arguments[0]));
        }},
       {"set_config", {{kText, kText, kBoolean}}, kText, refuse_setting_change},
-      {"has_database_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
-      {"has_schema_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
-      {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
-      {"has_sequence_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
-      {"has_any_column_privilege", kObjectAndPrivilege, kBoolean, check_privilege},
+      {"has_database_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kText>},
+      {"has_schema_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegNamespace>},
+      {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass>},
+      {"has_sequence_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass>},
+      {"has_function_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegProcedure>},
+      {"has_any_column_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass>},
       {"has_column_privilege",
-       {{kOid, kInt2, kText}, {kOid, kText, kText}, {kText, kText, kText}},
+       {{kOid, kInt2, kText}, {kOid, kText, kText}, {kText, kText, kText}, {kText, kText, kText, kText}},
        kBoolean,
-       check_privilege},
+       check_privilege<kRegClass, 1>},
+      {"pg_has_role", kObjectAndPrivilege, kBoolean, check_membership},
       {"pg_encoding_to_char", {{kInt4}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
       {"pg_is_in_recovery", {{}}, kBoolean, return_false},
       {"pg_is_other_temp_schema", {{kOid}}, kBoolean, return_false},
@@ -261,7 +299,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"pg_get_statisticsobjdef", {{kOid}}, kText, return_null},
       {"pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null},
       {"shobj_description", {{kOid, kText}}, kText, return_null},
-      {"acldefault", {{kSingleChar, kOid}}, kTextArray, return_null},
+      {"acldefault", {{kSingleChar, kOid}}, kTextArray, format_default_acl},
   };
   return kFunctions;
 }

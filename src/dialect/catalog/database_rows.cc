@@ -3,6 +3,10 @@
 
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/network_address.h"
+#include "dialect/catalog/extensions.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -16,7 +20,7 @@ void add_schemas(const CatalogContext& context, SystemRows& rows) {
   rows.add_row({{"oid", kCatalogSchemaOid}, {"nspname", "pg_catalog"}, {"nspowner", kAdminOid}});
   rows.add_row({{"oid", kInformationSchemaOid}, {"nspname", "information_schema"}, {"nspowner", kAdminOid}});
   for (const CatalogEntry& schema : context.catalog.get_schemas())
-    rows.add_row({{"oid", schema.oid}, {"nspname", schema.name}, {"nspowner", kAdminOid}});
+    rows.add_row({{"oid", schema.oid}, {"nspname", schema.name}, {"nspowner", get_owner_oid(schema)}, {"nspacl", format_object_acl(schema, context.catalog.get_users())}});
 }
 
 char get_type_category(Type type) {
@@ -24,6 +28,7 @@ char get_type_category(Type type) {
   if (is_number_type(type) || is_object_name_type(type)) return 'N';
   if (is_datetime_type(type) || type == Type::kTime) return 'D';
   if (is_text_type(type)) return 'S';
+  if (is_network_type(type)) return 'I';
   return type == Type::kBoolean ? 'B' : type == Type::kInterval ? 'T' : is_enum_type(type) ? 'E' : 'U';
 }
 
@@ -58,6 +63,8 @@ void add_types(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogEnum& type : context.catalog.get_enums()) {
     add_type(context, static_cast<Type>(type.entry.oid), rows);
     rows.set_fields({{"typnamespace", type.schema_oid}, {"typtype", 'e'}, {"typinput", kEnumInputOid}});
+    add_type(context, get_array_type(static_cast<Type>(type.entry.oid)), rows);
+    rows.set_fields({{"typnamespace", type.schema_oid}});
   }
 }
 
@@ -97,7 +104,8 @@ void add_procedures(const CatalogContext& context, SystemRows& rows) {
     rows.add_row({{"oid", entry.oid},
                   {"proname", entry.name},
                   {"pronamespace", kPublicSchemaOid},
-                  {"proowner", kAdminOid},
+                  {"proowner", get_owner_oid(entry)},
+{"proacl", format_object_acl(entry, context.catalog.get_users())},
                   {"prolang", kSqlLanguageOid},
                   {"procost", Value(100.0)},
                   {"prorows", Value(0.0)},
@@ -112,6 +120,25 @@ void add_procedures(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
+void add_extensions(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogEntry& entry : context.catalog.list_entries(ObjectKind::kExtension)) {
+    rows.add_row({{"oid", entry.oid},
+                  {"extname", entry.name},
+                  {"extowner", kAdminOid},
+                  {"extnamespace", kPublicSchemaOid},
+                  {"extrelocatable", true},
+                  {"extversion", find_by_name(kExtensions, entry.name)->version}});
+  }
+}
+
+void add_available_extensions(const CatalogContext& context, SystemRows& rows) {
+  const std::vector<CatalogEntry> installed = context.catalog.list_entries(ObjectKind::kExtension);
+  for (const auto& [name, version, comment] : kExtensions) {
+    rows.add_row({{"name", name}, {"default_version", version}, {"comment", comment}});
+    if (find_by_name(installed, name) != nullptr) rows.set_fields({{"installed_version", version}});
+  }
+}
+
 void add_languages(const CatalogContext& /*context*/, SystemRows& rows) {
   rows.add_row(
       {{"oid", kSqlLanguageOid}, {"lanname", "sql"}, {"lanowner", kAdminOid}, {"lanpltrusted", true}});
@@ -121,9 +148,9 @@ void add_roles(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogEntry& user : context.catalog.get_users()) {
     rows.add_row({{"oid", user.oid},
                   {"rolname", user.name},
-                  {"rolsuper", user.oid == kAdminOid},
+                  {"rolsuper", Catalog::get_role(user) == Role::kAdmin},
                   {"rolinherit", true},
-                  {"rolcanlogin", true},
+                  {"rolcanlogin", !user.has_property(property::kNoLogin)},
                   {"rolconnlimit", -1},
                   {"rolpassword", "********"}});
   }
@@ -133,8 +160,42 @@ void add_users(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogEntry& user : context.catalog.get_users())
     rows.add_row({{"usesysid", user.oid},
                   {"usename", user.name},
-                  {"usesuper", user.oid == kAdminOid},
+                  {"usesuper", Catalog::get_role(user) == Role::kAdmin},
                   {"passwd", "********"}});
+}
+
+void add_memberships(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogEntry& user : context.catalog.get_users()) {
+    for (const int64_t role_oid : list_memberships(user))
+      rows.add_row({{"roleid", role_oid}, {"member", user.oid}, {"grantor", kAdminOid}});
+  }
+}
+
+void add_default_privileges(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogEntry& entry : context.catalog.list_entries(ObjectKind::kDefaultPrivileges)) {
+    std::map<int64_t, Privileges> grants = list_grants(entry);
+    if (grants.empty()) continue;
+    const auto kind = static_cast<ObjectKind>(entry.number);
+    // One for all schemas replaces the built-in defaults, and one for a schema adds to them.
+    if (entry.name.empty()) {
+      CatalogEntry object{.kind = kind};
+      copy_privileges(entry, object);
+      grants = list_grants(object);
+    }
+    rows.add_row({{"oid", entry.oid},
+                  {"defaclrole", kAdminOid},
+                  {"defaclnamespace", entry.name.empty() ? 0 : find_by_name(context.catalog.get_schemas(), entry.name)->oid},
+                  {"defaclobjtype", kind == ObjectKind::kProcedure ? 'f' : kind == ObjectKind::kEnum ? 'T' : static_cast<char>(kind)},
+                  {"defaclacl", format_acl(grants, kAdminOid, context.catalog.get_users())}});
+  }
+}
+
+// pg_dump compares the privileges of the schema public with these.
+void add_initial_privileges(const CatalogContext& context, SystemRows& rows) {
+  rows.add_row({{"objoid", kPublicSchemaOid},
+                {"classoid", find_system_table("", "pg_namespace")->oid},
+                {"privtype", 'i'},
+                {"initprivs", format_acl(list_grants({kPublicSchemaOid, ObjectKind::kSchema}), kAdminOid, context.catalog.get_users())}});
 }
 
 void add_databases(const CatalogContext& context, SystemRows& rows) {
@@ -169,7 +230,7 @@ SystemRowSources list_database_row_sources() {
           {"pg_proc", add_procedures},    {"pg_language", add_languages},
           {"pg_roles", add_roles},        {"pg_user", add_users},
           {"pg_database", add_databases}, {"pg_tablespace", add_tablespaces},
-          {"pg_settings", add_settings}};
+          {"pg_settings", add_settings}, {"pg_auth_members", add_memberships}, {"pg_default_acl", add_default_privileges}, {"pg_init_privs", add_initial_privileges}, {"pg_extension", add_extensions}, {"pg_available_extensions", add_available_extensions}};
 }
 
 }  // namespace quorate::sql

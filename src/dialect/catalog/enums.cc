@@ -5,10 +5,17 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/object_names.h"
 #include "dialect/functions/text.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 
 void check_label(Schema& schema, Type type, const std::string& text) {
+  if (is_enum_array_type(type)) {
+    for (const Value& element : parse_array(text, Type::kText)) {
+      if (element != Value()) check_label(schema, get_element_type(type), std::get<std::string>(element));
+    }
+    return;
+  }
   const EnumType* definition = schema.find_enum(type);
   if (definition == nullptr)
     throw SqlException(sqlstate::kUndefinedObject,
@@ -22,6 +29,7 @@ void check_label(Schema& schema, Type type, const std::string& text) {
 std::string format_written_type(Schema& schema, const DeclaredType& type) {
   if (type.type == Type::kUnknown) return "";
   if (type.type == Type::kChar && type.length < 0) return "bpchar";
+  if (is_enum_array_type(type.type)) return format_written_type(schema, {get_element_type(type.type)}) + "[]";
   if (!is_enum_type(type.type)) return format_type_name(type);
   const QualifiedName name = split_stored_name(schema, schema.find_enum(type.type)->name);
   // A built-in type would hide the unqualified name.

@@ -11,7 +11,7 @@ inline constexpr const char* kLabelCheckFunction = "quorate_label";
 // Takes the same arguments, and applies format_ordered_label.
 inline constexpr const char* kOrderedLabelFunction = "quorate_ordered_label";
 
-// Throws 22P02 unless `text` is a label of the enum.
+// Throws 22P02 unless `text` is a label of the enum, or an array of labels if `type` is its array type.
 void check_label(Schema& schema, Type type, const std::string& text);
 
 // How a client's statement names `type`. Empty for an untyped column.

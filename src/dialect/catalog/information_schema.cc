@@ -5,6 +5,7 @@
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/types/conversion.h"
+#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,6 +48,24 @@ void add_tables(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
+void add_table_privileges(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogRelation& table : context.catalog.get_relations()) {
+    if (table.entry.kind != kTable && table.entry.kind != kView) continue;
+    const int64_t owner_oid = get_owner_oid(table.entry);
+    for (const auto& [oid, privileges] : list_grants(table.entry)) {
+      for (const std::string_view name : kPrivilegeNames) {
+        if ((privileges & parse_privilege(name)) == 0) continue;
+        rows.add_row({{"grantor", context.catalog.get_user_name(owner_oid)},
+                      {"grantee", oid == kPublicGranteeOid ? "PUBLIC" : context.catalog.get_user_name(oid)},
+                      {"privilege_type", name},
+                      {"is_grantable", format_flag(oid == owner_oid)},
+                      {"with_hierarchy", format_flag(name == "SELECT")}});
+        set_table_name(context, table, rows);
+      }
+    }
+  }
+}
+
 void add_views(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& view : context.catalog.get_relations()) {
     if (view.entry.kind != kView) continue;
@@ -77,12 +96,13 @@ void set_column_type(const CatalogContext& context, DeclaredType type, SystemRow
   constexpr int64_t kMaxCharacterBytes = 4;
   if (type.type == Type::kUnknown) type = {Type::kText};
   const CatalogEnum* user_type = context.catalog.find_enum(get_type_oid(type.type));
+  const CatalogEnum* named_type = is_enum_array_type(type.type) ? context.catalog.find_enum(get_type_oid(get_element_type(type.type))) : user_type;
   rows.set_fields(
       {{"data_type", user_type != nullptr                            ? "USER-DEFINED"
                      : get_element_type(type.type) != Type::kUnknown ? "ARRAY"
                                                                      : format_type_name({type.type})},
        {"udt_catalog", context.get_database_name()},
-       {"udt_schema", user_type != nullptr ? user_type->name.schema : "pg_catalog"},
+       {"udt_schema", named_type != nullptr ? named_type->name.schema : "pg_catalog"},
        {"udt_name", get_internal_type_name(context.catalog, type.type)}});
   set_number_precision(type, rows);
   if (is_text_type(type.type)) {
@@ -92,6 +112,17 @@ void set_column_type(const CatalogContext& context, DeclaredType type, SystemRow
   } else if (is_datetime_type(type.type) || type.type == Type::kTime || type.type == Type::kInterval) {
     rows.set_fields({{"datetime_precision", type.type == Type::kDate ? 0 : type.scale < 0 ? 6 : type.scale}});
   }
+}
+
+void set_identity(const CatalogContext& context, const CatalogColumn& column, SystemRows& rows) {
+  const CatalogEntry* sequence = context.catalog.find_entry(column.sequence_oid);
+  const SequenceOptions options = sequence != nullptr ? get_sequence_options(*sequence) : SequenceOptions{column.type.type};
+  rows.set_fields({{"identity_generation", column.identity == 'a' ? "ALWAYS" : "BY DEFAULT"},
+                   {"identity_start", std::to_string(options.start)},
+                   {"identity_increment", std::to_string(options.increment)},
+                   {"identity_maximum", std::to_string(options.get_maximum())},
+                   {"identity_minimum", std::to_string(options.get_minimum())},
+                   {"identity_cycle", format_flag(options.is_cyclic)}});
 }
 
 void add_columns(const CatalogContext& context, SystemRows& rows) {
@@ -110,8 +141,7 @@ void add_columns(const CatalogContext& context, SystemRows& rows) {
                     {"identity_cycle", "NO"},
                     {"is_generated", is_generated ? "ALWAYS" : "NEVER"},
                     {"is_updatable", format_flag(table.entry.kind == kTable)}});
-      if (column.identity != '\0')
-        rows.set_fields({{"identity_generation", column.identity == 'a' ? "ALWAYS" : "BY DEFAULT"}});
+      if (column.identity != '\0') set_identity(context, column, rows);
       if (column.has_c_collation)
         rows.set_fields({{"collation_schema", "pg_catalog"}, {"collation_name", "C"}});
       set_table_name(context, table, rows);
@@ -196,10 +226,7 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
                   {"sequence_name", sequence.name.name},
                   {"data_type", format_type_name({options.type})},
                   {"start_value", std::to_string(options.start)},
-                  {"minimum_value", "1"},
-                  {"maximum_value", std::to_string(get_max_integer(options.type))},
-                  {"increment", "1"},
-                  {"cycle_option", "NO"}});
+                  {"minimum_value", std::to_string(options.get_minimum())}, {"maximum_value", std::to_string(options.get_maximum())}, {"increment", std::to_string(options.increment)}, {"cycle_option", format_flag(options.is_cyclic)}});
     set_number_precision({options.type}, rows);
   }
 }
@@ -209,6 +236,8 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
 SystemRowSources list_information_schema_row_sources() {
   return {{"information_schema.schemata", add_schemata},
           {"information_schema.tables", add_tables},
+{"information_schema.table_privileges", add_table_privileges},
+{"information_schema.role_table_grants", add_table_privileges},
           {"information_schema.views", add_views},
           {"information_schema.columns", add_columns},
           {"information_schema.table_constraints", add_table_constraints},

@@ -8,6 +8,7 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -48,7 +49,8 @@ void add_classes(const CatalogContext& context, SystemRows& rows) {
     rows.add_row({{"oid", relation.entry.oid},
                   {"relname", relation.name.name},
                   {"relnamespace", relation.schema_oid},
-                  {"relowner", kAdminOid},
+                  {"relowner", get_owner_oid(kind == kIndex ? relation.table->entry : relation.entry)},
+{"relacl", format_object_acl(relation.entry, context.catalog.get_users())},
                   {"relam", kind == kIndex   ? kBtreeOid
                             : kind == kTable ? kHeapOid
                                              : 0},
@@ -237,10 +239,8 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
     rows.add_row({{"seqrelid", sequence.entry.oid},
                   {"seqtypid", get_type_oid(options.type)},
                   {"seqstart", options.start},
-                  {"seqincrement", 1},
-                  {"seqmax", get_max_integer(options.type)},
-                  {"seqmin", 1},
-                  {"seqcache", 1}});
+                  {"seqincrement", options.increment}, {"seqmax", options.get_maximum()}, {"seqmin", options.get_minimum()}, {"seqcycle", options.is_cyclic},
+{"seqcache", 1}});
   }
 }
 
@@ -280,7 +280,7 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
     }
     for (const CatalogColumn& column :
          entry.kind == kIndex ? std::span<const CatalogColumn>() : relation.columns) {
-      if (is_enum_type(column.type.type)) {
+      if (is_enum_type(column.type.type) || is_enum_array_type(column.type.type)) {
         add_dependency("pg_class", entry.oid, "pg_type", get_type_oid(column.type.type), 0, 'n');
         rows.set_fields({{"objsubid", column.entry.number}});
       }
@@ -339,9 +339,9 @@ void add_relations_of(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
-void add_table_summary(const CatalogContext& /*context*/, const CatalogRelation& table, SystemRows& rows) {
+void add_table_summary(const CatalogContext& context, const CatalogRelation& table, SystemRows& rows) {
   rows.add_row({{"tablename", table.name.name},
-                {"tableowner", "admin"},
+                {"tableowner", context.catalog.get_user_name(get_owner_oid(table.entry))},
                 {"hasindexes", !table.indexes.empty()},
                 {"hastriggers", has_triggers(table)}});
 }
@@ -357,7 +357,7 @@ void add_table_statistics(const CatalogContext& /*context*/, const CatalogRelati
 
 void add_view_summary(const CatalogContext& context, const CatalogRelation& view, SystemRows& rows) {
   rows.add_row({{"viewname", view.name.name},
-                {"viewowner", "admin"},
+                {"viewowner", context.catalog.get_user_name(get_owner_oid(view.entry))},
                 {"definition", format_view_query(context.catalog, view, context.qualifies_public())}});
 }
 
@@ -375,10 +375,8 @@ void add_sequence_summary(const CatalogContext& /*context*/, const CatalogRelati
                 {"sequenceowner", "admin"},
                 {"data_type", get_type_oid(options.type)},
                 {"start_value", options.start},
-                {"min_value", 1},
-                {"max_value", get_max_integer(options.type)},
-                {"increment_by", 1},
-                {"cache_size", 1},
+                {"min_value", options.get_minimum()}, {"max_value", options.get_maximum()}, {"increment_by", options.increment}, {"cycle", options.is_cyclic},
+{"cache_size", 1},
                 {"last_value", Value()}});
 }
 

@@ -13,15 +13,48 @@ constexpr std::string_view kDrawFunction = "quorate_nextval";
 
 }  // namespace
 
+int64_t SequenceOptions::get_minimum() const {
+  return declared_minimum.value_or(increment > 0 ? 1 : -get_max_integer(type) - 1);
+}
+
+int64_t SequenceOptions::get_maximum() const {
+  return declared_maximum.value_or(increment > 0 ? get_max_integer(type) : -1);
+}
+
+std::optional<int64_t> SequenceOptions::advance_value(int64_t offset, int64_t step_count) const {
+  const __int128 value = offset + __int128{step_count} * increment;
+  if (is_in_range(value)) return static_cast<int64_t>(value);
+  if (!is_cyclic) return std::nullopt;
+  const __int128 first = increment > 0 ? get_minimum() : get_maximum();
+  const __int128 last = increment > 0 ? get_maximum() : get_minimum();
+  const __int128 later_step_count = step_count - (last - offset) / increment - 1;
+  return static_cast<int64_t>(first + later_step_count % ((last - first) / increment + 1) * increment);
+}
+
 SequenceOptions get_sequence_options(const CatalogEntry& sequence) {
-  SequenceOptions options{parse_written_type(sequence.get_property(property::kSequenceType)).type};
-  parse_number(sequence.get_property(property::kSequenceStart), options.start);
-  return options;
+  const auto find_integer = [&](const char* key) {
+    int64_t integer = 0;
+    return parse_number(sequence.get_property(key), integer) ? std::optional(integer) : std::nullopt;
+  };
+  return {parse_written_type(sequence.get_property(property::kSequenceType)).type,
+          find_integer(property::kSequenceStart).value_or(1),
+          find_integer(property::kSequenceIncrement).value_or(1),
+          find_integer(property::kSequenceMinimum),
+          find_integer(property::kSequenceMaximum),
+          sequence.has_property(property::kSequenceCycle)};
 }
 
 void set_sequence_options(CatalogEntry& sequence, const SequenceOptions& options) {
+  const auto set_integer = [&](const char* key, std::optional<int64_t> integer) {
+    sequence.properties.erase(key);
+    if (integer) sequence.properties[key] = std::to_string(*integer);
+  };
   sequence.properties[property::kSequenceType] = format_type_name({options.type});
-  sequence.properties[property::kSequenceStart] = std::to_string(options.start);
+  set_integer(property::kSequenceStart, options.start);
+  set_integer(property::kSequenceIncrement, options.increment != 1 ? std::optional(options.increment) : std::nullopt);
+  set_integer(property::kSequenceMinimum, options.declared_minimum);
+  set_integer(property::kSequenceMaximum, options.declared_maximum);
+  set_integer(property::kSequenceCycle, options.is_cyclic ? std::optional(1) : std::nullopt);
 }
 
 int64_t get_max_integer(Type type) {
@@ -46,8 +79,7 @@ std::optional<ColumnSequence> find_column_sequence(std::string_view table, std::
 std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& name) {
   const std::optional<CatalogEntry> entry = schema.find_catalog_entry({ObjectKind::kSequence}, name);
   if (!entry) return std::nullopt;
-  return ColumnSequence{entry->source, entry->name, false,
-                        get_max_integer(get_sequence_options(*entry).type)};
+  return ColumnSequence{entry->source, entry->name, false, get_sequence_options(*entry)};
 }
 
 std::vector<std::string> list_drawn_sequences(std::string_view sql) {

@@ -7,6 +7,9 @@
 namespace quorate::sql {
 namespace {
 
+constexpr std::string_view kTablePrivilegeColumns =
+ "grantor grantee table_catalog table_schema table_name privilege_type is_grantable with_hierarchy";
+
 constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_am", 2601, "oid:oid amname amhandler:regproc amtype:char"},
     {"pg_amop", 2602,
@@ -184,6 +187,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"information_schema.referential_constraints", 13339,
      "constraint_catalog constraint_schema constraint_name unique_constraint_catalog "
      "unique_constraint_schema unique_constraint_name match_option update_rule delete_rule"},
+    {"information_schema.role_table_grants", 13421, kTablePrivilegeColumns},
     {"information_schema.schemata", 13382,
      "catalog_name schema_name schema_owner default_character_set_catalog default_character_set_schema "
      "default_character_set_name sql_path"},
@@ -194,6 +198,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"information_schema.table_constraints", 13411,
      "constraint_catalog constraint_schema constraint_name table_catalog table_schema table_name "
      "constraint_type is_deferrable initially_deferred enforced nulls_distinct"},
+    {"information_schema.table_privileges", 13416, kTablePrivilegeColumns},
     {"information_schema.tables", 13425,
      "table_catalog table_schema table_name table_type self_referencing_column_name reference_generation "
      "user_defined_type_catalog user_defined_type_schema user_defined_type_name is_insertable_into "

@@ -58,7 +58,7 @@ std::string format_catalog_type(const CatalogContext& context, const DeclaredTyp
     return user_type->name.format_text(context.qualifies_public());
   const Type element = get_element_type(type.type);
   if (element != Type::kUnknown && get_array_type(element) == type.type)
-    return format_type_name({element, type.length, type.scale}) + "[]";
+    return format_catalog_type(context, {element, type.length, type.scale}) + "[]";
   const auto types = get_type_properties();
   return std::ranges::count(types, type.type, &TypeProperties::type) != 0 ? format_type_name(type) : "???";
 }

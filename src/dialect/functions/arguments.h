@@ -85,6 +85,7 @@ std::span<const ScalarFunction> get_record_functions();
 std::span<const ScalarFunction> get_packing_functions();
 std::span<const ScalarFunction> get_string_functions();
 std::span<const ScalarFunction> get_binary_functions();
+std::span<const ScalarFunction> get_network_functions();
 std::span<const ScalarFunction> get_regexp_functions();
 std::span<const ScalarFunction> get_math_functions();
 std::span<const ScalarFunction> get_time_format_functions();

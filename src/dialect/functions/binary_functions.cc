@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
 
 #include <bit>
 #include <boost/algorithm/hex.hpp>
@@ -13,17 +14,45 @@
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/syntax/tokenizer.h"
 
 namespace quorate::sql {
 namespace {
 
-template <const EVP_MD* (*get_algorithm)()>
-Value compute_digest(Arguments arguments) {
-  const std::string& bytes = get_bytes_argument(arguments[0]);
-  std::string digest(EVP_MD_get_size(get_algorithm()), '\0');
+Value hash_bytes(const std::string& bytes, const EVP_MD* algorithm) {
+  std::string digest(EVP_MD_get_size(algorithm), '\0');
   // A failure is that of one node, so it must not become the command's result.
   if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr,
-                 get_algorithm(), nullptr) != 1)
+                 algorithm, nullptr) != 1)
+    throw std::bad_alloc();
+  return Blob{std::move(digest)};
+}
+
+template <const EVP_MD* (*get_algorithm)()>
+Value compute_digest(Arguments arguments) {
+  return hash_bytes(get_bytes_argument(arguments[0]), get_algorithm());
+}
+
+// The list is fixed, because the algorithms that OpenSSL finds by name depend on the host.
+const EVP_MD* get_algorithm_argument(Value& argument) {
+  const std::string name = to_lower(get_text_argument(argument));
+  if (!Token{.text = name}.is_any({"md5", "sha1", "sha224", "sha256", "sha384", "sha512"}))
+    throw_invalid_argument(fmt::format("there is no hash algorithm {}", quote_for_message(name)));
+  return EVP_get_digestbyname(name.c_str());
+}
+
+Value compute_named_digest(Arguments arguments) {
+  return hash_bytes(get_bytes_argument(arguments[0]), get_algorithm_argument(arguments[1]));
+}
+
+// Takes the data, the key and the algorithm.
+Value compute_hmac(Arguments arguments) {
+  const std::string& bytes = get_bytes_argument(arguments[0]);
+  const std::string& key = get_bytes_argument(arguments[1]);
+  const EVP_MD* algorithm = get_algorithm_argument(arguments[2]);
+  std::string digest(EVP_MD_get_size(algorithm), '\0');
+  if (HMAC(algorithm, key.data(), static_cast<int>(key.size()), reinterpret_cast<const unsigned char*>(bytes.data()),
+           bytes.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) == nullptr)
     throw std::bad_alloc();
   return Blob{std::move(digest)};
 }
@@ -198,6 +227,8 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_sha256", 1, call_strict<compute_digest<EVP_sha256>>},
     {"quorate_sha384", 1, call_strict<compute_digest<EVP_sha384>>},
     {"quorate_sha512", 1, call_strict<compute_digest<EVP_sha512>>},
+    {"quorate_digest", 2, call_strict<compute_named_digest>},
+    {"quorate_hmac", 3, call_strict<compute_hmac>},
     {"quorate_crc32", 1, call_strict<compute_crc<0x04c11db7>>},
     {"quorate_crc32c", 1, call_strict<compute_crc<0x1edc6f41>>},
     {"quorate_hashtext", 1, call_strict<hash_text>},

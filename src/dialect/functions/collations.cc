@@ -9,6 +9,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/interval.h"
 #include "dialect/types/jsonb.h"
+#include "dialect/types/network_address.h"
 
 namespace quorate::sql {
 namespace {
@@ -90,12 +91,16 @@ constexpr auto kCollations = std::to_array<Collation>({
     {"quorate_numeric", Type::kNumeric, compare_exact_numerics},
     {"quorate_jsonb", Type::kJsonb, compare_jsonb},
     {"quorate_interval", Type::kInterval, compare_intervals},
+    {"quorate_inet", Type::kInet, compare_network_addresses},
+    {"quorate_cidr", Type::kCidr, compare_network_addresses},
     {"quorate_record", Type::kRecord, compare_arrays<Type::kUnknown, true>},
     // It also serves all arrays that no other collation names.
     {"quorate_array", Type::kTextArray, compare_arrays<Type::kText>},
     {"quorate_float_array", Type::kFloat8Array, compare_arrays<Type::kFloat8>},
     {"quorate_numeric_array", Type::kNumericArray, compare_arrays<Type::kNumeric>},
     {"quorate_interval_array", Type::kIntervalArray, compare_arrays<Type::kInterval>},
+    {"quorate_inet_array", Type::kInetArray, compare_arrays<Type::kInet>},
+    {"quorate_cidr_array", Type::kCidrArray, compare_arrays<Type::kCidr>},
     {"quorate_jsonb_array", Type::kJsonbArray, compare_arrays<Type::kJsonb>},
     {"quorate_record_array", Type::kRecordArray, compare_arrays<Type::kRecord>},
 });

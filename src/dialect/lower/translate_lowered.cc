@@ -44,6 +44,7 @@ Translation translate_lowered(std::string_view text, ResolverContext& context,
     context.parameter_assignments.clear();
     context.argument_types.clear();
     context.steps.clear();
+    // `accesses` stays: a lowering may remove the clause that needed a privilege.
   }
   throw SqlException(sqlstate::kProgramLimitExceeded,
                      fmt::format("rewriting the statement exceeds the limit of {} passes or {} bytes",

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
+#include "dialect/lower/enum_calls.h"
 #include "dialect/functions/collations.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
@@ -112,6 +113,17 @@ void add_width_checks(const Expression& call, std::string_view name, const Signa
     if (needs_check && signature.get_parameter(index) == kInt4)
       rewriter.wrap_range(argument.range, "quorate_int4(", ")");
   }
+}
+
+// Only a collation knows the order of an enum's labels, and these functions compare values themselves.
+void check_enum_order_unused(const Expression& call, const std::string& name, Type array_type, const TokenCursor& cursor) {
+  const Token function{.text = name};
+  if (function.is_any({"greatest", "least"})
+          ? is_enum_type(call.get_type()) || is_enum_array_type(call.get_type())
+          : is_enum_array_type(array_type) &&
+                (name == "?compare" ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
+                                    : function.is_any({"array_sort", "width_bucket", "?extremes", "?mode", "?percentile_disc"})))
+    cursor.throw_unsupported(call.token_index, "this use of the order of an enum", "Use CASE or ORDER BY.");
 }
 
 // Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
@@ -353,8 +365,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
   if (sql == "quorate_numeric_round" && call.operands.size() == 1) sql += "({0}, 0)";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
-  if (is_enum_type(call.get_type()) && (name == "greatest" || name == "least"))
-    cursor_.throw_unsupported(call.token_index, name + " of an enum", "Use CASE.");
+  check_enum_order_unused(call, name, array_type, cursor_);
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = call.type.declared == kPaddedCharType && has_strict_typing()
                                        ? &kPaddedCollation
@@ -387,6 +398,8 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
     call.type = operand.type;
     call.type.is_not_null = false;
     rewrite_call(call, "({0})", rewriter_);
+  } else if (name.starts_with("enum_") && !call.operands.empty() && is_enum_type(call.operands.back().get_type())) {
+    lower_enum_call(call, name, context_.schema, is_stored_, cursor_);
   } else if (name == "grouping" && !call.operands.empty() && call.operands.size() < 32) {
     // lower_grouping_sets replaces the call unless GROUP BY is a plain list.
     call.type = {choose_declared_type(kInt4, {})};

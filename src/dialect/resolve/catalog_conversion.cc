@@ -9,8 +9,13 @@
 namespace quorate::sql {
 
 bool Coercer::convert_catalog_value(Expression& expression, Type target) {
+  if (is_enum_array_type(target)) {
+    if (expression.is_flexible && !expression.constant) infer_parameter(expression, {target});
+    if (get_element_type(expression.get_type()) == Type::kUnknown || expression.type.is_untyped())
+      cast_to(expression, {Type::kTextArray});
+  }
   const auto is_catalog_type = [](Type type) { return is_enum_type(type) || is_object_name_type(type); };
-  if (!is_catalog_type(target) && !is_catalog_type(expression.get_type())) return false;
+  if (!is_catalog_type(target) && !is_catalog_type(expression.get_type()) && !is_enum_array_type(target)) return false;
   if (expression.is_flexible && !expression.constant) infer_parameter(expression, {target});
   const Type source = expression.get_type();
   const auto call_function = [&](std::string_view name, Type name_type, Type result) {
@@ -19,7 +24,8 @@ bool Coercer::convert_catalog_value(Expression& expression, Type target) {
   };
   // A parameter is bound as the client's text, whatever its type.
   const bool is_unchecked =
-      expression.parameter_number != 0 || expression.type.is_untyped() || is_text_type(source);
+      expression.parameter_number != 0 || expression.type.is_untyped() || is_text_type(source) ||
+ (is_enum_array_type(target) && source != target);
 
   if (is_object_name_type(source)) {
     if (is_unchecked) call_function("name_to_oid", source, source);
@@ -31,7 +37,7 @@ bool Coercer::convert_catalog_value(Expression& expression, Type target) {
   }
   if (is_object_name_type(target)) {
     if (is_unchecked) call_function("name_to_oid", target, target);
-  } else if (!is_enum_type(target)) {
+  } else if (!is_enum_type(target) && !is_enum_array_type(target)) {
     expression.type.declared = {Type::kText};
     return false;
   } else if (const auto* label =

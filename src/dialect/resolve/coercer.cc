@@ -253,6 +253,8 @@ void Coercer::convert_to_output(Expression& expression) {
   const bool is_boolean = expression.get_type() == kBoolean;
   refuse_untyped_parameter(expression);
   restore_padding(expression);
+  // Its output is its stored form, whereas a cast adds the prefix length.
+  if (expression.get_type() == kInet) expression.type.declared = {kText};
   cast_to(expression, {kText});
   if (is_boolean) wrap_value(expression, "substr(", ", 1, 1)", expression.type);
 }

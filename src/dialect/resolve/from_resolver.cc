@@ -204,15 +204,19 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
                                 ? find_sequence(context_.schema, table.name)
                                 : std::nullopt;
       sequence && !is_stored_) {
-    rewriter_.replace_range(table.name_range,
-                            fmt::format("(SELECT max(value, 1) AS last_value, 0 AS log_cnt, value > 0 AS "
-                                        "is_called FROM (SELECT quorate_last_value({}) AS value))",
-                                        quote_literal(sequence->counter)));
+    context_.accesses.push_back({sequence->name, kSelect});
+    const SequenceOptions& options = sequence->options;
+    rewriter_.replace_range(
+        table.name_range,
+        fmt::format("(SELECT iif(is_called, value, value + {}) AS last_value, 0 AS log_cnt, is_called FROM (SELECT "
+                    "value, value BETWEEN {} AND {} AS is_called FROM (SELECT quorate_last_value({}) AS value)))",
+                    options.increment, options.get_minimum(), options.get_maximum(), quote_literal(sequence->counter)));
     return get_columns(
         {.columns = {
              {"last_value", {Type::kInt8}}, {"log_cnt", {Type::kInt8}}, {"is_called", {Type::kBoolean}}}});
   }
   const Table& definition = get_table(table);
+  context_.accesses.push_back({definition.name, kSelect});
   const Volatility volatility = find_volatility(definition.view_sql, context_.schema);
   record_volatile_call(volatility, table.name_range.begin, scope);
   ResolvedColumns columns = get_columns(definition);

@@ -31,6 +31,7 @@ struct ResolverContext {
   std::string created_name;
   bool is_conditional = false;
   std::string added_constraints;
+  std::vector<RelationAccess> accesses;
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;

@@ -15,6 +15,7 @@
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/network_address.h"
 
 namespace quorate::sql {
 namespace {
@@ -68,7 +69,8 @@ bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, con
 
 // A name for sqlite_schema under which SQLite's affinity changes no value of `type`.
 std::string format_stored_type(const DeclaredType& type) {
-  if (is_enum_type(type.type)) return format_enum_name(type.type) + " TEXT";
+  if (is_enum_type(type.type) || is_enum_array_type(type.type)) return format_enum_name(type.type) + " TEXT";
+  if (is_network_type(type.type)) return fmt::format("quorate_{} TEXT", format_type_name(type));
   // SQLite takes modifiers only behind the last word. No affinity changes the stored form of an array.
   if (const Type element = get_element_type(type.type); element != Type::kUnknown) {
     std::string name = format_stored_type({element, type.length, type.scale});
@@ -352,7 +354,7 @@ void Resolver::declare_postgres_type(const TableDefinition& table, ColumnDefinit
     cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(name));
   if (is_rowid_alias(cursor_, table, column)) {
     rewriter_.replace_range(range, format_rowid_type(type.type));
-  } else if (type.type == Type::kInterval || element_type != Type::kUnknown) {
+  } else if (type.type == Type::kInterval || is_network_type(type.type) || element_type != Type::kUnknown) {
     rewriter_.replace_range(
         range, fmt::format("{} COLLATE {}", format_stored_type(type), find_collation({type})->name));
   } else if (type != stored_type || is_float_type(type.type) || Token{.text = name}.is("NAME") ||
@@ -384,6 +386,7 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
   } else if (column.type.type == Type::kUnknown || is_enum_type(column.type.type) ||
+ is_enum_array_type(column.type.type) || is_network_type(column.type.type) ||
              first_word.is_any({"CITEXT", "INTERVAL", "MONEY"}) ||
              cursor_.get_token(range.end - 1).is_any({"ARRAY", "]"})) {
     cursor_.throw_unsupported(

@@ -11,6 +11,7 @@
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/types/call_argument.h"
 #include "dialect/types/conversion.h"
+#include "dialect/resolve/write_accesses.h"
 
 namespace quorate::sql {
 namespace {
@@ -181,6 +182,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   Scope statement_scope{.parent = &outer};
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
+  add_write_accesses(write, table, cursor_, context_.accesses);
   Source target{write.target.get_visible_name(), get_columns(table)};
   target.qualified_name = get_qualified_name(write.target, {});
   if (write.target.alias.empty() && target.name != write.target.name) target.sql_name = write.target.name;

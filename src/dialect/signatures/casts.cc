@@ -32,6 +32,8 @@ constexpr auto kCastRules = std::to_array<CastRule>({
     {{kTimestamp, kTimestampTz}, {kDate, kTime, kTimestamp}, kAssignment},
     {{kTime}, {kInterval}, kImplicit},
     {{kInterval}, {kTime}, kAssignment},
+    {{kCidr}, {kInet}, kImplicit},
+    {{kInet}, {kCidr}, kAssignment},
     {{kJson, kJsonb}, {kJson, kJsonb}, kAssignment},
     {{kJsonb}, {kBoolean, kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8}, kExplicit},
 });

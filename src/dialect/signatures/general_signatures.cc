@@ -1,4 +1,4 @@
-// Conditional expressions, and the functions of sessions, sequences and jobs.
+// Conditional expressions, and the functions of network addresses, sessions, sequences and jobs.
 #include "dialect/signatures/signature.h"
 
 namespace quorate::sql {
@@ -25,6 +25,13 @@ std::vector<Signature> list_general_signatures() {
       {"randomblob", {kInt8}, kBytea, "", kSqlite},
       {"changes last_insert_rowid", {}, kInt4, "", kSqlite},
       {"gen_random_uuid", {}, kUuid},
+      {"uuid_generate_v4", {}, kUuid, "gen_random_uuid"},
+      {"gen_random_bytes", {kInt4}, kBytea, kPrefixedName},
+      {"uuid_nil", {}, kUuid, "('00000000-0000-0000-0000-000000000000')"},
+      {"digest", {kText, kText}, kBytea, kPrefixedName},
+      {"digest", {kBytea, kText}, kBytea, kPrefixedName},
+      {"hmac", {kText, kText, kText}, kBytea, kPrefixedName},
+      {"hmac", {kBytea, kBytea, kText}, kBytea, kPrefixedName},
       {"pg_input_is_valid", {kText, kText}, kBoolean, kPrefixedName},
 
       {"current_user session_user", {}, kText, "current_user()"},
@@ -50,6 +57,18 @@ std::vector<Signature> list_general_signatures() {
        {kText, kInt4},
        kSingleChar,
        "substr({0}, ({1}) + 1, 1)"},  // Of the catalog's type name.
+
+      {"host", {kInet}, kText, kPrefixedName},
+      {"family masklen", {kInet}, kInt4, kPrefixedName},
+      {"network", {kInet}, kCidr, kPrefixedName},
+      {"broadcast netmask hostmask", {kInet}, kInet, kPrefixedName},
+      {"set_masklen", {kInet, kInt4}, kInet, "quorate_inet_set_masklen"},
+      {"set_masklen", {kCidr, kInt4}, kCidr, "quorate_cidr_set_masklen"},
+      {">>", {kInet, kInet}, kBoolean, "quorate_network_contains({0}, {1}, 0)"},
+      {">>=", {kInet, kInet}, kBoolean, "quorate_network_contains({0}, {1}, 1)"},
+      {"<<", {kInet, kInet}, kBoolean, "quorate_network_contains({1}, {0}, 0)"},
+      {"<<=", {kInet, kInet}, kBoolean, "quorate_network_contains({1}, {0}, 1)"},
+      {"&&", {kInet, kInet}, kBoolean, "quorate_network_overlaps({0}, {1})"},
 
       {"nextval", {kText}, kInt8},
       {"setval", {kText, kInt8}, kInt8},

@@ -59,7 +59,7 @@ std::string substitute_parameters(std::string_view text, std::span<const Type> t
     const size_t parameter_index = get_parameter_number(cursor, index) - 1;
     const Type type = types[parameter_index];
     std::string value = "(" + arguments[parameter_index] + ")";
-    if (type != Type::kUnknown && !is_enum_type(type))
+    if (type != Type::kUnknown && !is_enum_type(type) && !is_enum_array_type(type))
       value = fmt::format("({}::{})", value, type == Type::kChar ? "bpchar" : format_type_name({type}));
     total_bytes += value.size();
     if (total_bytes > limits::kMaxTranslationBytes) {

@@ -256,7 +256,7 @@ std::string read_definition_verb(TokenCursor& cursor) {
     cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(object.text));
   std::string verb = to_upper(fmt::format("{} {}", action.text, object.text));
   if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE"}) &&
-      (action.is("ALTER") ? !object.is("PROCEDURE") : !object.is_any({"TRIGGER", "EXTENSION"})))
+      (action.is("ALTER") ? !object.is("PROCEDURE") : !object.is_any({"TRIGGER", "EXTENSION", "DATABASE"})))
     cursor.throw_unsupported(0, verb);
   return verb;
 }
@@ -271,10 +271,13 @@ bool is_extended_truncation(const TokenCursor& cursor) {
 
 bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"CREATE", "DROP", "ALTER"})) {
+  if (cursor.accept_sequence({"ALTER", "DEFAULT", "PRIVILEGES"})) {
+    statement.verb = "ALTER DEFAULT PRIVILEGES";
+  } else if (first.is_any({"CREATE", "DROP", "ALTER"})) {
     statement.verb = read_definition_verb(cursor);
+    statement.reads_settings |= statement.verb.ends_with(" DATABASE");
     if (statement.verb == "CREATE TABLE" && has_locking_clause(cursor)) statement.locking = Locking::kRows;
-  } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT"})) {
+  } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT", "GRANT", "REVOKE"})) {
     statement.verb = to_upper(first.text);
   } else if (first.is("SET") && cursor.peek_token(1).is("CONSTRAINTS")) {
     statement.verb = "SET CONSTRAINTS";
@@ -290,7 +293,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "GRANT", "REVOKE", "DO", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "DO", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();

@@ -86,12 +86,16 @@ bool has_signature(const ProcedureDetails& procedure, std::string_view signature
 
 enum class Role { kReadOnly, kReadWrite, kAdmin };
 
-// CREATE USER name [WITH] [PASSWORD 'text'] [ROLE read_only | read_write | admin], and likewise ALTER.
+// CREATE USER name [WITH] [PASSWORD 'text'] [ROLE none | read_only | read_write | admin], and likewise ALTER.
+// CREATE ROLE has the defaults NOLOGIN and ROLE none.
 struct UserDetails {
   std::string name;
   bool if_exists = false;
   std::optional<std::string> password;
   std::optional<Role> role;
+  bool has_grants_only = false;  // ROLE none. `role` is then kReadWrite.
+  bool loses_admin_role = false;  // NOSUPERUSER.
+  std::optional<bool> can_login;
 };
 
 struct CopyDetails {

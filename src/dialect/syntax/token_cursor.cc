@@ -123,7 +123,7 @@ DeclaredType TokenCursor::get_written_type(TokenRange range) const {
   const std::string_view text = get_text(range);
   if (schema.empty() || schema == "pg_catalog") {
     if (const DeclaredType type = parse_written_type(text, type_names_);
-        type.type != Type::kUnknown && !is_enum_type(type.type))
+        type.type != Type::kUnknown && !is_enum_type(type.type) && !is_enum_array_type(type.type))
       return type;
   }
   const std::string name = fold_identifier(get_token(range.begin));
@@ -131,9 +131,10 @@ DeclaredType TokenCursor::get_written_type(TokenRange range) const {
                         ? enum_lookup_(schema.empty() || schema == "public" ? name : schema + "." + name)
                         : Type::kUnknown;
   if (type == Type::kUnknown) throw_error(range.begin, make_unknown_type_error(text));
-  if (range.end != range.begin + 1)
-    throw_unsupported(range.begin, "an array of an enum, or an enum with a modifier,");
-  return {type};
+  if (range.end == range.begin + 1) return {type};
+  if (!get_token(range.begin + 1).is_any({"[", "ARRAY"}))
+    throw_error(range.begin + 1, sqlstate::kSyntaxError, "an enum takes no type modifier");
+  return {get_array_type(type)};
 }
 
 DeclaredType TokenCursor::read_type() {

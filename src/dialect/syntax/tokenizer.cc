@@ -168,7 +168,7 @@ TokenKind Tokenizer::scan_operator() {
     return TokenKind::kOperator;
   }
   for (const std::string_view symbol :
-       {"!~~*", "!~~", "~~*", "~~", "||/", "=>", ":=", "->>", "!~*", "#>>", "::",
+       {"!~~*", "<<=", ">>=", "!~~", "~~*", "~~", "||/", "=>", ":=", "->>", "!~*", "#>>", "::",
         "||",   "->",  "<=",  ">=", "<>",  "!=", "==", "<<",  ">>",  "!~",  "~*",
         "@>",   "<@",  "@@",  "@?", "#>",  "#-", "?|", "?&",  "&&",  "^@",  "|/"}) {
     if (symbol.front() == first && text_.substr(offset_).starts_with(symbol)) {

@@ -21,6 +21,7 @@
 #include "dialect/types/jsonb.h"
 #include "dialect/types/record.h"
 #include "dialect/types/wire_format.h"
+#include "dialect/types/network_address.h"
 
 namespace quorate::sql {
 namespace {
@@ -206,6 +207,9 @@ void prepare_text_source(std::string& text, Type source, const DeclaredType& dec
   if (source == Type::kInterval && target == Type::kTime)
     text = format_time_of_day(
         get_time_remainder(parse_interval(text).duration_us % kMicrosecondsPerDay, kMicrosecondsPerDay));
+  if (source == Type::kInet && is_text_type(target)) text = parse_network_address(text).format_with_prefix();
+  if (source == Type::kInet && target == Type::kCidr)
+    text = parse_network_address(text).get_network().format_with_prefix();
   if (source == Type::kJsonb || target == Type::kJsonb) {
     text = normalize_jsonb(text);
     if (source != Type::kJsonb) check_no_escaped_nul(text);
@@ -343,6 +347,10 @@ void convert_value(Value& value, const DeclaredType& type) {
       return;
     case Type::kRecord:
       parse_record(get_text(value, type.type));
+      return;
+    case Type::kInet:
+    case Type::kCidr:
+      value = parse_network_address(get_text(value, type.type), type.type).format_value(type.type);
       return;
     case Type::kUuid:
       value = format_uuid(parse_uuid(get_text(value, type.type)));

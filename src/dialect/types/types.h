@@ -12,6 +12,7 @@
 //   TIME                     "09:30:00.25": no trailing zeros; at most "24:00:00"
 //   TIMESTAMP, TIMESTAMPTZ   "2026-04-15 23:30:00.25": no trailing zeros or offset; TIMESTAMPTZ is in UTC
 //   UUID                     lower-case text with hyphens
+//   INET, CIDR               PostgreSQL's output, such as "10.0.0.1" and "10.0.0.0/8"
 //   arrays                   a JSON array of the elements' stored forms; a BYTEA element is "\x00ff", and a
 //                            NUMERIC element keeps its scale
 //
@@ -105,11 +106,16 @@ inline bool is_object_name_type(Type type) {
          type == kRegNamespace || type == kRegRole;
 }
 
-// Enums are the only types that users create. See catalog/enums.h.
+// Enums are the only types that users create. See catalog/enums.h. The OID of an enum's array type is the
+// enum's plus kEnumArrayOffset, which exceeds the OID of every object.
+inline constexpr uint32_t kEnumArrayOffset = 1 << 30;
 inline bool is_enum_type(Type type) {
-  return static_cast<uint32_t>(type) >= 16384;
+  return static_cast<uint32_t>(type) >= 16384 && static_cast<uint32_t>(type) < kEnumArrayOffset;
 }
-// The name of an enum in sqlite_schema, and that of its collation.
+inline bool is_enum_array_type(Type type) {
+  return is_enum_type(Type{static_cast<uint32_t>(type) - kEnumArrayOffset});
+}
+// The name of an enum, or of its array type, in sqlite_schema, and that of its collation.
 std::string format_enum_name(Type type);
 
 // Each returns kUnknown if there is no such type.

@@ -24,11 +24,14 @@
 #include "dialect/types/interval.h"
 #include "dialect/types/interval_style.h"
 #include "dialect/types/record.h"
+#include "dialect/types/network_address.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr uint8_t kJsonbVersion = 1;
+constexpr uint8_t kIpv4Family = 2;
+constexpr uint8_t kIpv6Family = 3;
 constexpr uint16_t kNumericNegative = 0x4000;
 constexpr int kNumericGroupDigits = 4;  // A binary NUMERIC has digits in base 10,000.
 
@@ -246,6 +249,25 @@ void append_text_array(std::string& output, const std::vector<Value>& elements, 
   output += '}';
 }
 
+std::string read_network_address(BinaryReader& reader) {
+  const auto family = reader.read_integer<uint8_t>();
+  NetworkAddress address{family == kIpv4Family ? 32 : 128, reader.read_integer<uint8_t>()};
+  reader.read_bytes(1);  // Whether it is a cidr. PostgreSQL ignores it too.
+  const auto byte_count = reader.read_integer<uint8_t>();
+  reader.check_format((family == kIpv4Family || family == kIpv6Family) && byte_count == address.bit_count / 8 &&
+                      address.prefix_length <= address.bit_count);
+  std::ranges::copy(reader.read_bytes(byte_count), address.bytes.begin());
+  return address.format_with_prefix();
+}
+
+void append_network_address(std::string& output, const NetworkAddress& address, Type type) {
+  append_integer<uint8_t>(output, address.bit_count == 32 ? kIpv4Family : kIpv6Family);
+  append_integer<uint8_t>(output, address.prefix_length);
+  append_integer<uint8_t>(output, type == Type::kCidr ? 1 : 0);
+  append_integer<uint8_t>(output, address.bit_count / 8);
+  output.append(address.bytes.begin(), address.bytes.begin() + address.bit_count / 8);
+}
+
 Value read_value(BinaryReader& reader, Type type) {
   switch (type) {
     case Type::kBoolean:
@@ -268,6 +290,9 @@ Value read_value(BinaryReader& reader, Type type) {
       return read_numeric(reader);
     case Type::kBytea:
       return Blob{reader.read_rest()};
+    case Type::kInet:
+    case Type::kCidr:
+      return read_network_address(reader);
     case Type::kUuid:
       return format_uuid(reader.read_bytes(16));
     case Type::kDate:
@@ -432,6 +457,9 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
     case Type::kBytea:
       output += std::get<Blob>(value).bytes;
       return;
+    case Type::kInet:
+    case Type::kCidr:
+      return append_network_address(output, parse_network_address(std::get<std::string>(value)), type);
     case Type::kUuid:
       output += parse_uuid(std::get<std::string>(value));
       return;

@@ -254,8 +254,8 @@ int64_t CatalogStore::read_next_oid() {
 }
 
 void CatalogStore::write_next_oid(int64_t oid) {
-  if (!std::in_range<int32_t>(oid))
-    throw SqlException(sqlstate::kProgramLimitExceeded, "the database has used all of its 2^31 OIDs");
+  if (oid >= kEnumArrayOffset)
+    throw SqlException(sqlstate::kProgramLimitExceeded, "the database has used all of its 2^30 OIDs");
   write_entry({.kind = kCounter, .number = oid});
 }
 

@@ -41,19 +41,20 @@ class CatalogStore {
   CatalogEntry synchronize_relation(const std::string& name);
 
   void clear() { derived_entries_.reset(); }
+  // False until the first schema change of this release.
+  bool has_table();
+  // Every later object gets this OID or a higher one.
+  int64_t read_next_oid();
 
  private:
-  bool has_table();
   const std::vector<CatalogEntry>& get_derived_entries();
   std::vector<CatalogEntry> select_entries(std::string_view condition, const Row& parameters);
   void write_entry(const CatalogEntry& entry);
-  int64_t read_next_oid();
   void write_next_oid(int64_t oid);
 
   Connection& connection_;
   SchemaCache& schema_;
   std::optional<std::vector<CatalogEntry>> derived_entries_;
-  // The running schema change has called adopt_objects, so an object without an entry is a new one.
 };
 
 }  // namespace quorate::sql

@@ -53,6 +53,7 @@ struct SourceReference {
   TokenRange range;
   bool has_alias = false;
   bool has_column_list = false;
+  uint32_t visible_name_index = 0;  // Of the alias, or else of the name.
 };
 
 // Returns nothing if a common table may hide `table`.
@@ -73,7 +74,8 @@ std::optional<std::vector<SourceReference>> list_references(const TokenCursor& c
                                         "OFFSET", "FETCH", "FOR", "INDEXED"}));
     references.push_back({{has_schema ? index - 2 : index, index + 1},
                           has_alias,
-                          has_alias && cursor.get_token(index + (next.is("AS") ? 3 : 2)).is("(")});
+                          has_alias && cursor.get_token(index + (next.is("AS") ? 3 : 2)).is("("),
+                          index + (next.is("AS") ? 2 : has_alias ? 1 : 0)});
   }
   return references;
 }
@@ -102,10 +104,52 @@ void replace_view_references(TransactionContext& context, const std::string& tab
   }
 }
 
+// Whether the token at `index` is a table's name that stands for its row, as in f(t) and f(t.*).
+bool is_row_value(const TokenCursor& cursor, uint32_t index) {
+  if (!cursor.get_token(index + 1).is(".")) return !cursor.get_token(index - 1).is_any({".", "AS"});
+  return cursor.get_token(index + 2).is("*") && cursor.get_token(index - 1).is("(") &&
+         cursor.get_token(index + 3).is_any({")", "ORDER"}) && !cursor.get_token(index - 2).is("ROW");
+}
+
+// Whether `query` has a * or a natural join, which stands for the columns that existed at its creation.
 bool reads_all_columns(std::string_view query) {
-  return has_token(query, [](const Token& token, const Token& next) {
-    return token.is("NATURAL") || (token.is_any({"SELECT", "DISTINCT", "ALL", ",", "."}) && next.is("*"));
+  const TokenCursor cursor(query);
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    const Token& previous = cursor.get_token(index - 1);
+    if (previous.is("NATURAL") ||
+        (cursor.get_token(index).is("*") && (previous.is_any({"SELECT", "DISTINCT", "ALL", ","}) ||
+                                             (previous.is(".") && !is_row_value(cursor, index - 2)))))
+      return true;
+  }
+  return false;
+}
+
+// The views and triggers that may use a whole row of `table` as a value. Their translations list its fields.
+std::vector<SchemaObject> list_whole_row_users(TransactionContext& context, const std::string& table) {
+  std::vector<SchemaObject> objects = context.schema.list_objects();
+  std::erase_if(objects, [&](const SchemaObject& object) {
+    if (object.sql.find("quorate_record(") == std::string::npos || !mentions_name(object, table)) return true;
+    if (object.type == "trigger") return false;
+    const std::string source = context.schema.get_store().find_entry({kView}, object.name).value().source;
+    if (source.empty()) return !reads_relation(object, table);
+    const TokenCursor cursor(source);
+    const auto references = list_references(cursor, split_stored_name(context.schema, table));
+    if (!references) return !reads_relation(object, table);
+    const std::vector<uint32_t> source_indexes = list_source_indexes(cursor);
+    for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+      const auto is_own_name = [&](const SourceReference& reference) {
+        return equals_ignoring_case(unquote_token(cursor.get_token(index)),
+                                    unquote_token(cursor.get_token(reference.visible_name_index)));
+      };
+      if (cursor.get_token(index).is_identifier() && is_row_value(cursor, index) &&
+          std::ranges::count(source_indexes, index) == 0 &&
+          std::ranges::count(*references, index, &SourceReference::visible_name_index) == 0 &&
+          std::ranges::any_of(*references, is_own_name))
+        return false;
+    }
+    return true;
   });
+  return objects;
 }
 
 // A trigger has too many places for a name, such as the lists of INSERT and UPDATE.
@@ -161,6 +205,13 @@ void follow_column_change(TransactionContext& context, const CatalogEntry& table
                           const std::string& new_name) {
   const std::vector<CatalogEntry> children = context.schema.get_store().list_children(table.oid);
   const bool is_added = !context.schema.get_store().find_child(table.oid, kColumn, column);
+  // The subquery below would also fix the fields of the table's whole row.
+  for (const SchemaObject& view : list_whole_row_users(context, table.name)) {
+    if (view.type != "view" || (new_name.empty() && !is_added)) continue;
+    const std::string source = context.schema.get_store().find_entry({kView}, view.name).value().source;
+    if (reads_all_columns(source) || has_name(source, column) || has_name(source, new_name))
+      throw_dependent_error(fmt::format(R"(change column "{}" in the whole row of "{}")", column, table.name), view.type, view.name);
+  }
   // A subquery presents the table with the columns and the names that the view knows.
   replace_view_references(
       context, table.name, /*keeps_positions=*/false, [&](const std::string& source) -> std::string {
@@ -188,6 +239,11 @@ void follow_column_change(TransactionContext& context, const CatalogEntry& table
     entry.source = rename_column_references(entry.source, column, new_name);
     context.schema.get_store().update_entry(entry);
   }
+}
+
+void refresh_whole_rows(TransactionContext& context, const std::string& table) {
+  retranslate_objects(context, list_whole_row_users(context, table),
+                      fmt::format(R"(change the whole row of "{}")", table));
 }
 
 std::vector<SchemaObject> list_column_users(TransactionContext& context, const std::string& table,
@@ -249,6 +305,7 @@ void replace_view(TransactionContext& context, const SchemaObject& view, const s
     const std::string added_name = context.schema.find_table(view.name)->columns[old_columns.size()].name;
     follow_column_change(context, context.schema.get_store().find_entry({kView}, view.name).value(),
                          added_name, "");
+    refresh_whole_rows(context, view.name);
   }
   new_columns.resize(old_columns.size());
   if (std::ranges::equal(old_columns, new_columns, {}, get_properties, get_properties)) return;

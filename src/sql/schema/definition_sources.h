@@ -25,6 +25,10 @@ void follow_table_rename(TransactionContext& context, const std::string& table,
 void follow_column_change(TransactionContext& context, const CatalogEntry& table, const std::string& column,
                           const std::string& new_name);
 
+// Call after a column has been added or renamed. As in PostgreSQL, a row that a view or a trigger uses as a
+// value, as in to_jsonb(t), has the table's current columns.
+void refresh_whole_rows(TransactionContext& context, const std::string& table);
+
 // The views and triggers that read or write a column.
 std::vector<SchemaObject> list_column_users(TransactionContext& context, const std::string& table,
                                             const std::string& column);

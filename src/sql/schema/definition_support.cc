@@ -18,12 +18,6 @@ bool read_cascade(TokenCursor& cursor) {
   return !cursor.accept_token("RESTRICT") && cursor.accept_token("CASCADE");
 }
 
-bool accept_owner_change(TokenCursor& cursor) {
-  if (!cursor.accept_sequence({"OWNER", "TO"})) return false;
-  cursor.read_name();
-  return true;
-}
-
 std::optional<CatalogEntry> find_relation_entry(TransactionContext& context, const std::string& name) {
   return context.schema.get_store().find_entry({kTable, kView, kIndex, kKey, kSequence}, name);
 }
@@ -39,6 +33,15 @@ CatalogEntry get_relation_entry(TransactionContext& context, const std::string& 
   const std::string_view noun = describe_kind(*kinds.begin());
   throw SqlException(sqlstate::kWrongObjectType, fmt::format("{} is not {} {}", quote_for_message(name),
                                                              noun == "index" ? "an" : "a", noun));
+}
+
+CatalogEntry get_named_entry(TransactionContext& context, ObjectKind kind, const std::string& name) {
+  if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry({kind}, name))
+    return std::move(*entry);
+  // It is stored only once it has a comment or a privilege.
+  if (kind == kSchema && name == kPublicSchema) return {kPublicSchemaOid, kSchema, 0, name};
+  throw SqlException(kind == kSchema ? sqlstate::kInvalidSchemaName : kind == kFunction || kind == kProcedure ? sqlstate::kUndefinedFunction : sqlstate::kUndefinedObject,
+                     fmt::format("{} {} does not exist", describe_kind(kind), quote_for_message(name)));
 }
 
 CatalogEntry get_column_entry(TransactionContext& context, const CatalogEntry& relation,
@@ -68,9 +71,20 @@ std::string_view describe_kind(ObjectKind kind) {
       return "type";
     case kSchema:
       return "schema";
+    case kProcedure:
+      return "procedure";
+    case kFunction:
+      return "function";
+    case kExtension:
+      return "extension";
     default:
       return "object";
   }
+}
+
+bool is_schema_member(TransactionContext& context, const CatalogEntry& entry, const std::string& schema) {
+  return entry.kind != kSchema && entry.kind != kUser && entry.kind != kDefaultPrivileges &&
+         equals_ignoring_case(split_stored_name(context.schema, entry.name).schema, schema);
 }
 
 void check_relation_name_free(TransactionContext& context, const QualifiedName& name) {

@@ -10,19 +10,21 @@ namespace quorate::sql {
 QualifiedName read_qualified_name(TokenCursor& cursor);
 // Reads an optional CASCADE or RESTRICT. Returns whether it is the former.
 bool read_cascade(TokenCursor& cursor);
-// Accepts "OWNER TO name", which has no effect because objects have no owner.
-bool accept_owner_change(TokenCursor& cursor);
 
 // A table, a view, an index, a key or a sequence.
 std::optional<CatalogEntry> find_relation_entry(TransactionContext& context, const std::string& name);
 // Throws 42P01 if there is none, and 42809 if it has none of `kinds`.
 CatalogEntry get_relation_entry(TransactionContext& context, const std::string& name,
                                 std::initializer_list<ObjectKind> kinds);
+// Of an object that is not a relation. Throws if there is none.
+CatalogEntry get_named_entry(TransactionContext& context, ObjectKind kind, const std::string& name);
 // Throws 42703.
 CatalogEntry get_column_entry(TransactionContext& context, const CatalogEntry& relation,
                               const std::string& column);
 // Such as "table".
 std::string_view describe_kind(ObjectKind kind);
+// Whether `entry`, which has no parent, is an object in the schema of that name.
+bool is_schema_member(TransactionContext& context, const CatalogEntry& entry, const std::string& schema);
 // Throws 42P07 if a relation has the name, and as check_new_name does.
 void check_relation_name_free(TransactionContext& context, const QualifiedName& name);
 

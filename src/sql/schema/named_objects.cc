@@ -5,6 +5,13 @@
 #include "sql/schema/definition_support.h"
 #include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
+#include "dialect/catalog/extensions.h"
+#include "dialect/resolve/scope.h"
+#include "sql/schema/grants.h"
+#include "sql/schema/relation_alteration.h"
+#include "dialect/syntax/table_names.h"
+#include "sql/schema/dependents.h"
+#include "sql/schema/table_columns.h"
 
 namespace quorate::sql {
 namespace {
@@ -12,14 +19,11 @@ namespace {
 using enum ObjectKind;
 
 constexpr size_t kMaxLabelBytes = 63;
+constexpr const char* kDuplicateDatabase = "42P04";
+constexpr const char* kObjectInUse = "55006";
 
-CatalogEntry get_named_entry(TransactionContext& context, ObjectKind kind, const std::string& name) {
-  if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry({kind}, name))
-    return std::move(*entry);
-  // It is stored only once it has a comment.
-  if (kind == kSchema && name == kPublicSchema) return {kPublicSchemaOid, kSchema, 0, name};
-  throw SqlException(kind == kSchema ? sqlstate::kInvalidSchemaName : sqlstate::kUndefinedObject,
-                     fmt::format("{} {} does not exist", describe_kind(kind), quote_for_message(name)));
+bool is_own_database(const TransactionContext& context, const std::string& name) {
+  return std::ranges::count(context.settings, SessionSetting{kDatabaseSetting, name}) != 0;
 }
 
 void check_type_name_free(TransactionContext& context, const QualifiedName& name) {
@@ -27,6 +31,46 @@ void check_type_name_free(TransactionContext& context, const QualifiedName& name
   if (context.schema.get_store().find_entry({kEnum, kTable, kView}, name.get_stored_name()))
     throw SqlException(sqlstate::kDuplicateObject,
                        fmt::format("type {} already exists", quote_for_message(name.name)));
+}
+
+bool has_schema(TransactionContext& context, const std::string& name) {
+  return Token{.text = name}.is_any({"public", "information_schema"}) || context.schema.get_store().find_entry({kSchema}, name);
+}
+
+void check_schema_name_free(TransactionContext& context, const std::string& name, const TokenCursor& cursor) {
+  if (has_schema(context, name))
+    throw SqlException(sqlstate::kDuplicateSchema, fmt::format("schema {} already exists", quote_for_message(name)));
+  if (to_lower(name).starts_with("pg_"))
+    throw SqlException(sqlstate::kReservedName, "the prefix pg_ is reserved for system schemas");
+  const auto is_captured = [&](const CatalogEntry& entry) {
+    return to_lower(entry.name).starts_with(to_lower(name) + ".");
+  };
+  if (Token{.text = name}.is_any({"main", "temp"}) || contains_character(name, '.') ||
+      std::ranges::any_of(context.schema.get_store().list_entries(), is_captured))
+    cursor.throw_unsupported(
+        2, "a schema named main or temp, with a dot, or like the part of an object's name before a dot");
+}
+
+// The translations name an enum by its OID, but the sources by its name.
+void rename_type(TransactionContext& context, CatalogEntry type, const QualifiedName& new_name) {
+  check_type_name_free(context, new_name);
+  CatalogStore& store = context.schema.get_store();
+  for (CatalogEntry& entry : store.list_entries()) {
+    TokenCursor cursor(entry.source);
+    std::vector<TextEdit> edits;
+    while (!cursor.is_at_end()) {
+      if (!cursor.read_token().is("::") || !cursor.peek_token().is_identifier()) continue;
+      const uint32_t begin = cursor.get_index();
+      if (equals_ignoring_case(read_qualified_name(cursor).get_stored_name(), type.name) &&
+          parse_written_type(cursor.get_text(cursor.get_range_from(begin))).type == Type::kUnknown)
+        edits.push_back({cursor.get_range_from(begin), new_name.format_text()});
+    }
+    if (edits.empty()) continue;
+    entry.source = apply_text_edits(cursor, edits);
+    store.update_entry(entry);
+  }
+  type.name = new_name.get_stored_name();
+  store.update_entry(type);
 }
 
 std::string read_label(TokenCursor& cursor) {
@@ -65,6 +109,47 @@ void add_label(TransactionContext& context, const CatalogEntry& type, TokenCurso
     if (later.number++ >= position) store.update_entry(later);
   }
   store.add_entry({.kind = kLabel, .parent_oid = type.oid, .name = label, .number = position});
+}
+
+// `cursor` is behind RENAME VALUE. Rows store the label, so each that has it is written.
+void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCursor& cursor) {
+  CatalogStore& store = context.schema.get_store();
+  const std::string old_label = cursor.read_string();
+  cursor.expect_token("TO");
+  const std::string new_label = read_label(cursor);
+  std::optional<CatalogEntry> label = store.find_child(type.oid, kLabel, old_label);
+  if (!label)
+    throw SqlException(sqlstate::kUndefinedObject, fmt::format("{} is not an existing enum label", quote_for_message(old_label)));
+  if (store.find_child(type.oid, kLabel, new_label)) throw_duplicate_label(new_label);
+  label->name = new_label;
+  store.update_entry(*label);
+  context.schema.clear();
+  const auto enum_type = static_cast<Type>(type.oid);
+  const auto has_label = [&](const std::string& sql) { return sql.find(old_label) != std::string::npos && has_token(sql, [&](const Token& token, const Token&) {
+    return token.kind == TokenKind::kString && (unquote_token(token) == old_label || unquote_token(token).find('"' + old_label + '"') != std::string::npos);
+  }); };
+  std::vector<std::string> table_names;
+  for (const CatalogEntry& table : store.list_children(0, kTable)) {
+    for (const TableColumn& column : std::vector(context.schema.find_table(table.name)->columns)) {
+      const bool is_array = column.type.type == get_array_type(enum_type);
+      if (!is_array && column.type.type != enum_type) continue;
+      table_names.push_back(table.name);
+      if (column.is_generated) continue;
+      const std::string name = quote_identifier(column.name);
+      const std::string value = is_array ? fmt::format("array_replace({}::text[], {}, {})::{}", name, quote_literal(old_label), quote_literal(new_label), format_written_type(context.schema, column.type))
+                                         : quote_literal(new_label);
+      run_unchecked_write(context, translate_generated_definition(context, fmt::format("UPDATE {} SET {} = {} WHERE {} = {}({}::{})",
+          split_stored_name(context.schema, table.name).format_text(), name, value, quote_literal(old_label), is_array ? "ANY" : "", name, is_array ? "text[]" : "text")).text);
+      if (!is_array && has_label(column.default_expression))
+        set_column_default(context, table, column.name, quote_literal(new_label));
+    }
+  }
+  // The type of any other literal is not known here.
+  for (const SchemaObject& object : context.schema.list_objects()) {
+    const bool may_use_type = std::ranges::count(table_names, object.table_name) != 0 || object.type == "view" || object.type == "trigger" || has_name(object.sql, format_enum_name(enum_type));
+    if (may_use_type && has_label(object.sql))
+      throw_dependent_error(fmt::format("rename label {}", quote_for_message(old_label)), object.type, object.name);
+  }
 }
 
 CatalogEntry read_commented_column(TransactionContext& context, TokenCursor& cursor) {
@@ -107,37 +192,56 @@ void create_schema(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"CREATE", "SCHEMA"});
   const bool if_not_exists = cursor.accept_sequence({"IF", "NOT", "EXISTS"});
   const std::string name = cursor.read_folded_name();
-  if (cursor.accept_token("AUTHORIZATION")) cursor.read_name();
-  const Token word{.text = name};
-  if (word.is_any({"public", "information_schema"}) ||
-      context.schema.get_store().find_entry({kSchema}, name)) {
-    if (if_not_exists) return;
-    throw SqlException(sqlstate::kDuplicateSchema,
-                       fmt::format("schema {} already exists", quote_for_message(name)));
+  const std::string owner = cursor.accept_token("AUTHORIZATION") ? cursor.read_name() : "";
+  CatalogStore& store = context.schema.get_store();
+  if (name == kPublicSchema) {
+    CatalogEntry schema = get_named_entry(context, kSchema, name);
+    if (schema.properties.erase(property::kDropped) != 0) return store.update_entry(schema);
   }
-  if (to_lower(name).starts_with("pg_"))
-    throw SqlException(sqlstate::kReservedName, "the prefix pg_ is reserved for system schemas");
-  const auto is_captured = [&](const CatalogEntry& entry) {
-    return to_lower(entry.name).starts_with(to_lower(name) + ".");
-  };
-  if (word.is_any({"main", "temp"}) || contains_character(name, '.') ||
-      std::ranges::any_of(context.schema.get_store().list_entries(), is_captured))
-    cursor.throw_unsupported(
-        2, "a schema named main or temp, with a dot, or like the part of an object's name before a dot");
-  context.schema.get_store().add_entry({.kind = kSchema, .name = name});
+  if (if_not_exists && has_schema(context, name)) return;
+  check_schema_name_free(context, name, cursor);
+  CatalogEntry schema = store.add_entry({.kind = kSchema, .name = name});
+  set_owner(context, schema, owner);
 }
 
 void alter_schema(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"ALTER", "SCHEMA"});
-  get_named_entry(context, kSchema, cursor.read_folded_name());
-  if (!accept_owner_change(cursor)) cursor.throw_unsupported(cursor.get_index(), "renaming a schema");
+  CatalogEntry schema = get_named_entry(context, kSchema, cursor.read_folded_name());
+  if (accept_owner_change(context, schema, cursor)) return;
+  if (!cursor.accept_sequence({"RENAME", "TO"})) cursor.throw_syntax_error();
+  if (schema.oid == kPublicSchemaOid) cursor.throw_unsupported(2, "renaming the schema public");
+  const std::string new_name = cursor.read_folded_name();
+  check_schema_name_free(context, new_name, cursor);
+  // Both names must exist while the objects move.
+  CatalogStore& store = context.schema.get_store();
+  const CatalogEntry placeholder = store.add_entry({.kind = kSchema, .name = new_name});
+  for (const CatalogEntry& listed : store.list_children(0)) {
+    if (listed.kind == kDefaultPrivileges && listed.name == schema.name) {
+      CatalogEntry entry = listed;
+      entry.name = new_name;
+      store.update_entry(entry);
+    }
+    if (!is_schema_member(context, listed, schema.name)) continue;
+    // An earlier move may have changed its source.
+    const CatalogEntry entry = store.find_entry({listed.kind}, listed.name).value();
+    if (entry.kind == kFunction) cursor.throw_unsupported(2, "renaming a schema that has a function");
+    if (entry.kind == kEnum) {
+      rename_type(context, entry, {new_name, split_stored_name(context.schema, entry.name).name});
+    } else {
+      move_relation(context, entry, new_name);
+    }
+  }
+  store.remove_entry(placeholder);
+  schema.name = new_name;
+  store.update_entry(schema);
 }
 
 void alter_procedure(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"ALTER", "PROCEDURE"});
-  context.schema.get_procedure(read_qualified_name(cursor).get_stored_name());
+  CatalogEntry procedure = get_named_entry(
+      context, kProcedure, context.schema.get_procedure(read_qualified_name(cursor).get_stored_name()).name);
   if (cursor.peek_token().is("(")) cursor.skip_parentheses();
-  if (!accept_owner_change(cursor))
+  if (!accept_owner_change(context, procedure, cursor))
     cursor.throw_unsupported(cursor.get_index(), "this form of ALTER PROCEDURE");
 }
 
@@ -164,24 +268,58 @@ void alter_enum(TransactionContext& context, TokenCursor& cursor) {
   if (cursor.accept_sequence({"ADD", "VALUE"})) {
     add_label(context, type, cursor);
   } else if (cursor.accept_sequence({"RENAME", "TO"})) {
-    const QualifiedName new_name{name.schema, cursor.read_name()};
-    check_type_name_free(context, new_name);
-    type.name = new_name.get_stored_name();
-    context.schema.get_store().update_entry(type);
-  } else if (!accept_owner_change(cursor)) {
+    rename_type(context, type, {name.schema, cursor.read_name()});
+  } else if (cursor.accept_sequence({"SET", "SCHEMA"})) {
+    const QualifiedName new_name{cursor.read_name(), name.name};
+    if (new_name.schema != name.schema) rename_type(context, type, new_name);
+  } else if (cursor.accept_sequence({"RENAME", "VALUE"})) {
+    rename_label(context, type, cursor);
+  } else if (!accept_owner_change(context, type, cursor)) {
     cursor.throw_unsupported(
         cursor.get_index(), "this form of ALTER TYPE",
         "Create another type, and change each column to it with ALTER COLUMN ... TYPE ... USING.");
   }
 }
 
-void create_extension(TransactionContext& /*context*/, TokenCursor& cursor) {
+void create_extension(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"CREATE", "EXTENSION"});
   const bool if_not_exists = cursor.accept_sequence({"IF", "NOT", "EXISTS"});
-  // Schemas ask for the first by habit, and for the second to get gen_random_uuid, which is built in.
   const std::string name = cursor.read_name();
-  if (!if_not_exists || (name != "plpgsql" && name != "pgcrypto"))
+  // Schemas ask for plpgsql by habit. Every database of PostgreSQL has it.
+  if (name != "plpgsql" && find_by_name(kExtensions, name) == nullptr)
     cursor.throw_unsupported(cursor.get_index() - 1, "the extension " + quote_for_message(name));
+  cursor.set_index(cursor.get_token_count());
+  if (name != "plpgsql" && !context.schema.get_store().find_entry({kExtension}, name)) {
+    context.schema.get_store().add_entry({.kind = kExtension, .name = name});
+  } else if (!if_not_exists) {
+    throw SqlException(sqlstate::kDuplicateObject, fmt::format("extension {} already exists", quote_for_message(name)));
+  }
+}
+
+void create_database(TransactionContext& context, TokenCursor& cursor) {
+  cursor.accept_sequence({"CREATE", "DATABASE"});
+  const std::string name = cursor.read_name();
+  if (!is_own_database(context, name)) {
+    cursor.throw_unsupported(2, "a second database",
+                             "A cluster has one database, which has the cluster's name. Start another cluster, or create a schema.");
+  }
+  cursor.set_index(cursor.get_token_count());
+  const auto is_in_database = [](const CatalogEntry& entry) { return entry.kind != kUser && entry.oid >= kFirstUserOid; };
+  if (std::ranges::any_of(context.schema.get_store().list_children(0), is_in_database))
+    throw SqlException(kDuplicateDatabase, fmt::format("database {} already exists", quote_for_message(name)));
+}
+
+void drop_database(TransactionContext& context, TokenCursor& cursor) {
+  cursor.accept_sequence({"DROP", "DATABASE"});
+  const bool if_exists = cursor.accept_sequence({"IF", "EXISTS"});
+  const std::string name = cursor.read_name();
+  if (is_own_database(context, name)) {
+    throw SqlException(Error{.sqlstate = kObjectInUse,
+                             .message = "cannot drop the currently open database",
+                             .hint = "DROP SCHEMA public CASCADE drops its objects."});
+  }
+  if (!if_exists)
+    throw SqlException(sqlstate::kInvalidCatalogName, fmt::format("database {} does not exist", quote_for_message(name)));
   cursor.set_index(cursor.get_token_count());
 }
 

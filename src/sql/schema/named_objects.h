@@ -13,6 +13,10 @@ void alter_procedure(TransactionContext& context, TokenCursor& cursor);
 void create_enum(TransactionContext& context, TokenCursor& cursor);
 void alter_enum(TransactionContext& context, TokenCursor& cursor);
 void create_extension(TransactionContext& context, TokenCursor& cursor);
+// A cluster has one database. CREATE succeeds for its name while it is empty, so that a tool which starts by
+// creating the database can go on. DROP never removes anything.
+void create_database(TransactionContext& context, TokenCursor& cursor);
+void drop_database(TransactionContext& context, TokenCursor& cursor);
 void set_comment(TransactionContext& context, TokenCursor& cursor);
 
 }  // namespace quorate::sql

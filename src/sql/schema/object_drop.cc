@@ -10,6 +10,8 @@
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
+#include "sql/procedure.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -32,7 +34,7 @@ class Dropper {
  private:
   void drop_entry(const CatalogEntry& entry) {
     // An earlier object may have taken it along.
-    if (!store_.find_entry({entry.kind}, entry.name)) return;
+    if (entry.oid != kPublicSchemaOid && !store_.find_entry({entry.kind}, entry.name)) return;
     const std::string change = fmt::format(R"(drop {} "{}")", describe_kind(entry.kind), entry.name);
     switch (entry.kind) {
       case kTable:
@@ -58,7 +60,10 @@ class Dropper {
         break;
     }
     if (const std::optional<SchemaObject> object = find_object(entry)) run_sqlite_drop(context_, *object);
+    if (entry.kind == kProcedure) drop_procedure(context_, {.name = entry.name});
     store_.remove_entry(entry);
+    if (entry.oid == kPublicSchemaOid)
+      store_.add_entry({.oid = entry.oid, .kind = kSchema, .name = entry.name, .properties = {{property::kDropped, ""}}});
     context_.schema.clear();
   }
 
@@ -105,18 +110,19 @@ class Dropper {
 
   void release_enum(const CatalogEntry& entry, const std::string& change) {
     const auto type = static_cast<Type>(entry.oid);
+    const auto is_dropped_type = [&](Type other) { return other == type || other == get_array_type(type); };
     for (const SchemaObject& object : context_.schema.list_objects()) {
       const ResolvedColumns results = object.type == "view"
                                           ? parse_view_summary(object.sql).value_or(ViewSummary()).columns
                                           : ResolvedColumns();
-      if ((object.type == "view" && object.sql.find(format_enum_name(type)) != std::string::npos) ||
-          std::ranges::count(results, type,
-                             [](const ResolvedColumn& column) { return column.type.declared.type; }) != 0)
+      const auto mentions_type = [&](Type other) { return has_name(object.sql, format_enum_name(other)); };
+      if ((object.type == "view" && (mentions_type(type) || mentions_type(get_array_type(type)))) ||
+          std::ranges::any_of(results, is_dropped_type, [](const ResolvedColumn& column) { return column.type.declared.type; }))
         drop_dependent(change, kView, object.name);
     }
     for (const CatalogEntry& table : store_.list_children(0, kTable)) {
       for (const TableColumn& column : std::vector(context_.schema.find_table(table.name)->columns)) {
-        if (column.type.type != type) continue;
+        if (!is_dropped_type(column.type.type)) continue;
         check_may_drop(change, "table", table.name);
         drop_column(context_, table, column.name, cascades_);
       }
@@ -125,8 +131,8 @@ class Dropper {
 
   void release_schema(const CatalogEntry& schema, const std::string& change) {
     for (const CatalogEntry& entry : store_.list_children(0)) {
-      if (entry.kind != kSchema && entry.kind != kUser && entry.kind != kProcedure &&
-          split_stored_name(context_.schema, entry.name).schema == schema.name)
+      if (entry.kind == kDefaultPrivileges && entry.name == schema.name) store_.remove_entry(entry);
+      if (is_schema_member(context_, entry, schema.name))
         drop_dependent(change, entry.kind, entry.name);
     }
   }
@@ -139,7 +145,7 @@ class Dropper {
 };
 
 ObjectKind get_dropped_kind(const Token& keyword) {
-  for (const ObjectKind kind : {kTable, kView, kIndex, kTrigger, kSequence, kEnum}) {
+  for (const ObjectKind kind : {kTable, kView, kIndex, kTrigger, kSequence, kEnum, kExtension, kFunction}) {
     if (keyword.is(describe_kind(kind))) return kind;
   }
   return kSchema;
@@ -148,10 +154,9 @@ ObjectKind get_dropped_kind(const Token& keyword) {
 // Returns nothing if `if_exists` skips it.
 std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind kind, const std::string& name,
                                         bool if_exists) {
-  if (kind == kSchema && name == kPublicSchema)
-    throw SqlException(sqlstate::kFeatureNotSupported, "dropping the schema public is not supported");
   if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry({kind}, name)) return entry;
-  if (const std::optional<CatalogEntry> other = kind == kTrigger || kind == kEnum || kind == kSchema
+  if (kind == kSchema && name == kPublicSchema) return CatalogEntry{kPublicSchemaOid, kSchema, 0, name};
+  if (const std::optional<CatalogEntry> other = kind == kTrigger || kind == kEnum || kind == kSchema || kind == kExtension || kind == kFunction
                                                     ? std::nullopt
                                                     : find_relation_entry(context, name)) {
     if (kind != kIndex || other->kind != kKey) return get_relation_entry(context, name, {kind});

@@ -13,6 +13,7 @@
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
+#include "sql/schema/grants.h"
 
 namespace quorate::sql {
 namespace {
@@ -57,11 +58,8 @@ void rename_object(TransactionContext& context, const SchemaObject& object, cons
   });
 }
 
-void rename_relation(TransactionContext& context, CatalogEntry entry, const std::string& bare_name) {
-  const QualifiedName new_name{split_stored_name(context.schema, entry.name).schema, bare_name};
-  if (entry.kind == kKey)
-    return rename_constraint(context, get_parent_table(context, entry),
-                             split_stored_name(context.schema, entry.name).name, bare_name);
+// `entry` is not a key.
+void change_stored_name(TransactionContext& context, CatalogEntry entry, const QualifiedName& new_name) {
   check_relation_name_free(context, new_name);
   const std::string stored_name = new_name.get_stored_name();
   if (entry.kind == kSequence) {
@@ -94,6 +92,12 @@ void rename_relation(TransactionContext& context, CatalogEntry entry, const std:
   context.schema.get_store().update_entry(entry);
 }
 
+void rename_relation(TransactionContext& context, const CatalogEntry& entry, const std::string& bare_name) {
+  const QualifiedName name = split_stored_name(context.schema, entry.name);
+  if (entry.kind == kKey) return rename_constraint(context, get_parent_table(context, entry), name.name, bare_name);
+  change_stored_name(context, entry, {name.schema, bare_name});
+}
+
 void rename_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
                    const std::string& new_name) {
   get_column_entry(context, table, column);
@@ -108,6 +112,7 @@ void rename_column(TransactionContext& context, const CatalogEntry& table, const
   CatalogEntry entry = get_column_entry(context, table, column);
   entry.name = new_name;
   context.schema.get_store().update_entry(entry);
+  refresh_whole_rows(context, table.name);
 }
 
 // `cursor` is behind RENAME, and not at TO.
@@ -256,6 +261,22 @@ void check_type_changes_independent(TokenCursor cursor) {
 
 }  // namespace
 
+void move_relation(TransactionContext& context, const CatalogEntry& relation, const std::string& schema) {
+  CatalogStore& store = context.schema.get_store();
+  const auto get_new_name = [&](const CatalogEntry& entry) {
+    return QualifiedName{schema, split_stored_name(context.schema, entry.name).name};
+  };
+  if (equals_ignoring_case(get_new_name(relation).get_stored_name(), relation.name)) return;
+  change_stored_name(context, relation, get_new_name(relation));
+  for (CatalogEntry& child : store.list_children(relation.oid)) {
+    if (child.kind == kIndex || child.kind == kSequence) change_stored_name(context, child, get_new_name(child));
+    if (child.kind != kKey) continue;
+    check_relation_name_free(context, get_new_name(child));
+    child.name = get_new_name(child).get_stored_name();
+    store.update_entry(child);
+  }
+}
+
 void alter_relation(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_token("ALTER");
   const Token& keyword = cursor.read_token();
@@ -267,11 +288,16 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
   if (if_exists && !find_relation_entry(context, name)) return cursor.set_index(cursor.get_token_count());
   CatalogEntry relation = get_subject(context, keyword, name);
   if (cursor.accept_sequence({"RENAME", "TO"}))
-    return rename_relation(context, std::move(relation), cursor.read_name());
+    return rename_relation(context, relation, cursor.read_name());
+  if (cursor.accept_sequence({"SET", "SCHEMA"})) {
+    if (relation.parent_oid != 0)
+      cursor.throw_unsupported(2, "moving an index or an owned sequence without its table");
+    return move_relation(context, relation, cursor.read_name());
+  }
   check_type_changes_independent(cursor);
   const uint32_t first_action_index = cursor.get_index();
   do {
-    if (accept_owner_change(cursor) || accept_tuning_action(cursor)) continue;
+    if (accept_owner_change(context, relation, cursor) || accept_tuning_action(cursor)) continue;
     if (relation.kind == kTable) {
       run_table_action(context, relation, cursor,
                        !if_exists && !has_only && cursor.get_index() == first_action_index);

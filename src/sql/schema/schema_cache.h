@@ -12,6 +12,7 @@
 #include "sql/schema/indexed_rows.h"
 #include "sql/schema/table_traits.h"
 #include "sqlite/connection.h"
+#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 
@@ -21,9 +22,19 @@ struct UserAccount {
   Role role = Role::kReadWrite;
   std::string scram_verifier;
   int64_t generation = 0;  // How often a user of this name has been dropped.
+  bool can_login = true;
+  // Whether it may lack a privilege that its role has. Each of its statements is then checked.
+  bool needs_privilege_checks = false;
 };
 
-// A sequence's value is `offset` plus the value of `counter`. See sequence_functions.h.
+// What a user may do with an object.
+struct ObjectAccess {
+  ObjectKind kind = ObjectKind::kTable;
+  Privileges privileges = ~Privileges{0};
+  bool has_schema_usage = true;
+};
+
+// A sequence's value is `offset` plus the value of `counter` times the increment. See sequence_functions.h.
 struct SequenceState {
   std::string counter;
   int64_t offset = 0;
@@ -54,6 +65,7 @@ class SchemaCache final : public Schema {
     return store_.find_entry(kinds, name);
   }
   const EnumType* find_enum(Type type) override;
+  Role get_user_role(const std::string& name) override { return find_user(name)->role; }
 
   CatalogStore& get_store() { return store_; }
   // Reads the whole schema once.
@@ -70,13 +82,17 @@ class SchemaCache final : public Schema {
   // `name` is as in parse_relation_name. Throws 42P01 unless the sequence exists.
   const ColumnSequence& get_sequence(const std::string& name);
   const SequenceState& get_sequence_state(const std::string& first_counter);
-  // Whether it belongs to a SMALLINT column.
+  // The defaults if the sequence has been dropped.
+  const SequenceOptions& get_counter_options(const std::string& first_counter);
+  // Whether it has at most as many values as a SMALLINT.
   bool is_small_sequence(const std::string& first_counter);
 
   // Throws 42883 unless the procedure exists.
   const ProcedureDetails& get_procedure(std::string_view name);
   // Unlike the other names, a user's is case-sensitive.
   const UserAccount* find_user(const std::string& name);
+  // See check_privileges.
+  const ObjectAccess& get_object_access(const std::string& user, ObjectKind kind, const std::string& name);
 
   // Given the name of a table or of one of its indexes. Its name is empty if there is none.
   const TableKeys& get_table_keys(const std::string& name);
@@ -102,6 +118,7 @@ class SchemaCache final : public Schema {
   absl::node_hash_map<std::string, SequenceState> sequence_states_;
   absl::node_hash_map<std::string, ProcedureDetails> procedures_;
   absl::node_hash_map<std::string, UserAccount> users_;
+  std::map<std::tuple<std::string, ObjectKind, std::string>, ObjectAccess, std::less<>> object_accesses_;
   absl::node_hash_map<std::string, TableKeys> table_keys_;
   CatalogStore store_{connection_, *this};
   std::unique_ptr<const Catalog> catalog_;

@@ -15,11 +15,11 @@
 #include "sql/schema/truncation.h"
 #include "sql/writes/constraint_timing.h"
 #include "sqlite/authorizer.h"
+#include "sql/schema/user_change.h"
+#include "sql/schema/grants.h"
 
 namespace quorate::sql {
 namespace {
-
-constexpr std::string_view kVerifierPrefix = "SCRAM-SHA-256$";
 
 // Returns the command tag.
 std::string run_create_table_as(TransactionContext& context, const StatementPlan& plan,
@@ -79,7 +79,12 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
                                                                 {"ALTER TYPE", alter_enum},
                                                                 {"ALTER PROCEDURE", alter_procedure},
                                                                 {"CREATE EXTENSION", create_extension},
+{"CREATE DATABASE", create_database},
+{"DROP DATABASE", drop_database},
                                                                 {"COMMENT", set_comment},
+{"GRANT", change_privileges},
+{"REVOKE", change_privileges},
+{"ALTER DEFAULT PRIVILEGES", alter_default_privileges},
                                                                 {"TRUNCATE TABLE", truncate_tables}};
   const std::string& verb = plan.get_parsed().verb;
   TokenCursor cursor(text);
@@ -101,7 +106,7 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
   return verb;
 }
 
-// Keeps the entry of a procedure or a user in step with its own table.
+// Keeps the entry of a procedure in step with its own table.
 void record_existence(TransactionContext& context, ObjectKind kind, const std::string& name, bool exists) {
   CatalogStore& store = context.schema.get_store();
   const std::optional<CatalogEntry> entry = store.find_entry({kind}, name);
@@ -109,63 +114,12 @@ void record_existence(TransactionContext& context, ObjectKind kind, const std::s
   if (!entry && exists) store.add_entry({.kind = kind, .name = name});
 }
 
-UserAccount get_account(TransactionContext& context, const std::string& name) {
-  const UserAccount* account = context.schema.find_user(name);
-  if (account == nullptr) {
-    throw SqlException(sqlstate::kUndefinedObject, fmt::format("user \"{}\" does not exist", name));
-  }
-  return *account;
-}
-
-[[noreturn]] void throw_admin_protected() {
-  throw SqlException(sqlstate::kInsufficientPrivilege,
-                     fmt::format("user \"{}\" cannot be dropped or lose the role admin", kAdminUser));
-}
-
-void store_account(TransactionContext& context, const UserDetails& user, UserAccount account) {
-  account.role = user.role.value_or(account.role);
-  if (user.name == kAdminUser && account.role != Role::kAdmin) throw_admin_protected();
-  if (user.password) {
-    // The front end hashes passwords, so that none reaches the log.
-    if (!user.password->starts_with(kVerifierPrefix)) {
-      throw SqlException(sqlstate::kInvalidPassword, "the password must be a SCRAM-SHA-256 verifier");
-    }
-    account.scram_verifier = *user.password;
-  }
-  context.connection.run_query(
-      fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, role INTEGER NOT NULL, "
-                  "scram_verifier TEXT NOT NULL) WITHOUT ROWID",
-                  kUserTable));
-  context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3)", kUserTable),
-                               {user.name, static_cast<int64_t>(account.role), account.scram_verifier});
-}
-
-void create_user(TransactionContext& context, const UserDetails& user) {
-  if (user.name.empty()) throw SqlException(sqlstate::kSyntaxError, "a user name must not be empty");
-  if (context.schema.find_user(user.name) != nullptr) {
-    throw SqlException(sqlstate::kDuplicateObject, fmt::format("user \"{}\" already exists", user.name));
-  }
-  store_account(context, user, {});
-}
-
-void drop_user(TransactionContext& context, const UserDetails& user) {
-  if (user.name == kAdminUser) throw_admin_protected();
-  if (user.if_exists && context.schema.find_user(user.name) == nullptr) return;
-  const int64_t generation = get_account(context, user.name).generation;
-  context.connection.run_query(fmt::format("DELETE FROM {} WHERE name = ?1", kUserTable), {user.name});
-  context.connection.run_query(fmt::format(
-      "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, generation INTEGER NOT NULL) WITHOUT ROWID",
-      kUserGenerationTable));
-  context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2)", kUserGenerationTable),
-                               {user.name, generation + 1});
-}
-
 // Any user may change their own password.
 Role get_required_role(const TransactionContext& context, const ParsedStatement& parsed) {
   if (parsed.verb == "TRUNCATE TABLE" || parsed.verb == "SET CONSTRAINTS") return Role::kReadWrite;
   if (parsed.kind != StatementKind::kAlterUser) return Role::kAdmin;
   const auto& user = std::get<UserDetails>(parsed.details);
-  return user.name == context.user && !user.role ? Role::kReadOnly : Role::kAdmin;
+  return user.name == context.user && !user.role && !user.can_login && !user.loses_admin_role ? Role::kReadOnly : Role::kAdmin;
 }
 
 }  // namespace
@@ -201,6 +155,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
   context.connection.run_as_ddl([&] {
     context.rows.begin_statement();
     context.schema.get_store().adopt_objects();
+    const int64_t first_oid = context.schema.get_store().read_next_oid();
     switch (parsed.kind) {
       case StatementKind::kCreateProcedure:
         create_procedure(context, text, *procedure);
@@ -212,7 +167,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
         create_user(context, *user);
         break;
       case StatementKind::kAlterUser:
-        store_account(context, *user, get_account(context, user->name));
+        alter_user(context, *user);
         break;
       case StatementKind::kDropUser:
         drop_user(context, *user);
@@ -227,9 +182,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
     if (procedure != nullptr)
       record_existence(context, ObjectKind::kProcedure, procedure->name,
                        context.schema.find_procedure(procedure->name) != nullptr);
-    if (user != nullptr && user->name != kAdminUser)
-      record_existence(context, ObjectKind::kUser, user->name,
-                       context.schema.find_user(user->name) != nullptr);
+    apply_default_privileges(context, first_oid);
     context.rows.end_statement();
   });
   return tag;

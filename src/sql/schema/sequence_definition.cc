@@ -25,12 +25,26 @@ int64_t read_integer(TokenCursor& cursor) {
   return integer;
 }
 
-void check_in_range(int64_t value, Type type) {
-  if (value < 1 || value > get_max_integer(type)) {
-    throw SqlException(
-        sqlstate::kNumericValueOutOfRange,
-        fmt::format("a sequence of type {} cannot start at {}", format_type_name({type}), value));
+void check_in_range(int64_t value, const SequenceOptions& options) {
+  if (options.is_in_range(value)) return;
+  throw SqlException(sqlstate::kNumericValueOutOfRange,
+                     fmt::format("a sequence from {} to {} cannot start at {}", options.get_minimum(), options.get_maximum(), value));
+}
+
+void check_options(const SequenceOptions& options) {
+  if (options.increment == 0) throw SqlException(sqlstate::kDataException, "INCREMENT must not be zero");
+  const int64_t limit = get_max_integer(options.type);
+  if (options.get_minimum() >= options.get_maximum() || options.get_minimum() < -limit - 1 || options.get_maximum() > limit) {
+    throw SqlException(sqlstate::kDataException,
+                       fmt::format("MINVALUE ({}) must be less than MAXVALUE ({}), and both must fit the type {}",
+                                   options.get_minimum(), options.get_maximum(), format_type_name({options.type})));
   }
+  check_in_range(options.start, options);
+}
+
+void set_offset(TransactionContext& context, const CatalogEntry& sequence, int64_t offset) {
+  context.sequences.replayed.erase(sequence.source);
+  write_sequence_states(context, {{sequence.source, {context.schema.make_sequence_name(), offset}}});
 }
 
 // `cursor` is behind OWNED BY.
@@ -51,23 +65,30 @@ void read_owner(TransactionContext& context, CatalogEntry& sequence, TokenCursor
   sequence.number = get_column_entry(context, table, cursor.read_name()).number;
 }
 
-// Reads an option that must have its default value. Returns false if none is next.
-bool read_fixed_option(TokenCursor& cursor, std::optional<int64_t>& max_value) {
+// Reads an option that shapes the series of values. Returns false if none is next.
+bool read_series_option(TokenCursor& cursor, SequenceOptions& options) {
   const uint32_t index = cursor.get_index();
-  if (cursor.accept_token("INCREMENT") || cursor.accept_token("MINVALUE")) {
-    cursor.accept_token("BY");
-    if (read_integer(cursor) != 1)
-      cursor.throw_unsupported(index, to_upper(cursor.get_token(index).text) + " other than 1");
+  const bool is_negated = cursor.accept_token("NO");
+  const auto read_bound = [&] { return is_negated ? std::nullopt : std::optional(read_integer(cursor)); };
+  if (cursor.accept_token("MINVALUE")) {
+    options.declared_minimum = read_bound();
   } else if (cursor.accept_token("MAXVALUE")) {
-    max_value = read_integer(cursor);
+    options.declared_maximum = read_bound();
+  } else if (cursor.accept_token("CYCLE")) {
+    options.is_cyclic = !is_negated;
+  } else if (is_negated) {
+    cursor.throw_syntax_error();
+  } else if (cursor.accept_token("INCREMENT")) {
+    cursor.accept_token("BY");
+    options.increment = read_integer(cursor);
   } else if (cursor.accept_token("CACHE")) {
     read_integer(cursor);  // The nodes choose the size of their blocks.
-  } else if (cursor.accept_token("CYCLE")) {
-    cursor.throw_unsupported(index, "CYCLE");
-  } else if (cursor.accept_token("NO")) {
-    if (!cursor.accept_any({"MINVALUE", "MAXVALUE", "CYCLE"})) cursor.throw_syntax_error();
   }
   return cursor.get_index() != index;
+}
+
+auto get_series(const SequenceOptions& options) {
+  return std::tuple(options.increment, options.declared_minimum, options.declared_maximum, options.is_cyclic);
 }
 
 bool draws_from(std::string_view sql, const CatalogEntry& sequence) {
@@ -106,10 +127,11 @@ void create_sequence(TransactionContext& context, TokenCursor& cursor) {
 
 void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, TokenCursor& cursor,
                             bool is_new) {
-  SequenceOptions options = get_sequence_options(sequence);
+  const SequenceOptions old_options = get_sequence_options(sequence);
+  SequenceOptions options = old_options;
   bool restarts = false;
+  bool has_start = false;
   std::optional<int64_t> restart_value;
-  std::optional<int64_t> max_value;
   const uint32_t begin = cursor.get_index();
   while (true) {
     if (cursor.accept_token("AS")) {
@@ -119,10 +141,10 @@ void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, 
     } else if (cursor.accept_token("START")) {
       cursor.accept_token("WITH");
       options.start = read_integer(cursor);
-      restarts |= is_new && options.start != 1;
+      has_start = true;
     } else if (cursor.accept_token("RESTART")) {
       restarts = true;
-      if (cursor.accept_token("WITH") || cursor.peek_token().kind == TokenKind::kNumber)
+      if (cursor.accept_token("WITH") || cursor.peek_token().kind == TokenKind::kNumber || cursor.peek_token().is("-"))
         restart_value = read_integer(cursor);
     } else if (cursor.accept_sequence({"OWNED", "BY"})) {
       read_owner(context, sequence, cursor);
@@ -131,17 +153,24 @@ void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, 
       if (!equals_ignoring_case(name.get_stored_name(), sequence.name))
         check_relation_name_free(context, name);
       sequence.name = name.get_stored_name();
-    } else if (!read_fixed_option(cursor, max_value)) {
+    } else if (!read_series_option(cursor, options)) {
       break;
     }
   }
   if (cursor.get_index() == begin && !is_new) cursor.throw_syntax_error();
-  if (max_value.value_or(get_max_integer(options.type)) != get_max_integer(options.type))
-    cursor.throw_unsupported(begin, "MAXVALUE other than the highest value of the sequence's type");
-  check_in_range(options.start, options.type);
+  if (is_new && !has_start) options.start = options.increment > 0 ? options.get_minimum() : options.get_maximum();
+  check_options(options);
+  const bool has_new_series = get_series(options) != get_series(old_options);
+  restarts |= is_new && (has_new_series || options.start != 1);
+  const int64_t offset = has_new_series && !restarts ? read_last_offset(context, sequence.source) : 0;
   set_sequence_options(sequence, options);
   context.schema.get_store().update_entry(sequence);
-  if (restarts) restart_sequence(context, sequence, restart_value.value_or(options.start));
+  if (restarts) return restart_sequence(context, sequence, restart_value.value_or(options.start));
+  if (!has_new_series) return;
+  if (!old_options.is_in_range(offset) || __int128{offset} + old_options.increment == old_options.start)
+    return restart_sequence(context, sequence, offset + old_options.increment);
+  check_in_range(offset, options);
+  set_offset(context, sequence, offset);
 }
 
 void configure_identity(TransactionContext& context, const CatalogEntry& column, std::string_view options) {
@@ -166,9 +195,9 @@ std::optional<CatalogEntry> find_identity_sequence(TransactionContext& context, 
 }
 
 void restart_sequence(TransactionContext& context, const CatalogEntry& sequence, int64_t value) {
-  check_in_range(value, get_sequence_options(sequence).type);
-  context.sequences.replayed.erase(sequence.source);
-  write_sequence_states(context, {{sequence.source, {context.schema.make_sequence_name(), value - 1}}});
+  const SequenceOptions options = get_sequence_options(sequence);
+  check_in_range(value, options);
+  set_offset(context, sequence, get_restart_offset(value, options));
 }
 
 void rename_sequence_references(TransactionContext& context, const CatalogEntry& sequence,

@@ -213,6 +213,7 @@ void add_column(TransactionContext& context, const CatalogEntry& table, std::str
     run_sqlite_alteration(context, table.name, std::string(statement));
   }
   record_added_column(context, table.name, definition);
+  refresh_whole_rows(context, table.name);
 }
 
 void drop_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,

@@ -4,6 +4,7 @@
 #include "sql/schema/definition_support.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/writes/write_plan.h"
+#include "sql/privilege_check.h"
 
 namespace quorate::sql {
 
@@ -23,6 +24,7 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_end();
   for (size_t index = 0; index < tables.size(); ++index) {
     const std::string name = tables[index].name;
+    check_privileges(context, ObjectKind::kTable, name, kTruncate);
     // Such a trigger may guard a ledger against deletion, and has no counterpart for TRUNCATE.
     if (context.schema.get_traits(name).has_delete_trigger) check_truncate(context.schema, name);
     for (const std::string& child : context.schema.list_referring_tables(name)) {

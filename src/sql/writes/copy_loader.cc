@@ -6,6 +6,7 @@
 #include "base/sqlstate.h"
 #include "dialect/syntax/ascii.h"
 #include "sql/writes/write_clauses.h"
+#include "sql/privilege_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -69,6 +70,7 @@ void register_copy_function(TransactionContext& context) {
 
 uint64_t load_copy_rows(TransactionContext& context, CompiledStatement& insert, const CopyDetails& copy,
                         std::string_view data) {
+  check_accesses(context, insert.get_translation().accesses);
   CopyReader reader(data, copy.options, insert.get_translation().columns);
   if (context.schema.get_traits(copy.table).has_self_reference)
     return load_in_one_statement(context, insert.get_translation(), copy, reader);

@@ -1,0 +1,252 @@
+#include "sql/schema/grants.h"
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "sql/schema/definition_support.h"
+#include "dialect/syntax/table_names.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum ObjectKind;
+
+constexpr const char* kInvalidGrantOperation = "0LP01";
+constexpr Privileges kAllPrivileges = ~Privileges{0};
+constexpr Privileges kWritePrivileges = kInsert | kUpdate | kDelete | kTruncate;
+
+// The parts of a GRANT or a REVOKE around its objects.
+struct PrivilegeChange {
+  bool is_grant = false;
+  Privileges privileges = 0;
+  bool has_connect = false;  // CONNECT or ALL, as for a database.
+  std::vector<CatalogEntry> grantees;  // That of PUBLIC has only its OID. `admin` is left out.
+};
+
+CatalogEntry get_user_entry(TransactionContext& context, const std::string& name) {
+  if (name == kAdminUser) return {kAdminOid, kUser, 0, name};
+  if (std::optional<CatalogEntry> user = context.schema.get_store().find_entry({kUser}, name)) return std::move(*user);
+  throw SqlException(sqlstate::kUndefinedObject, fmt::format("role {} does not exist", quote_for_message(name)));
+}
+
+// Reads up to and including ON.
+PrivilegeChange read_privileges(TokenCursor& cursor) {
+  if (!cursor.peek_token().is_any({"GRANT", "REVOKE"})) cursor.throw_syntax_error();
+  PrivilegeChange change{.is_grant = cursor.read_token().is("GRANT")};
+  if (cursor.peek_token().is("GRANT")) cursor.throw_unsupported(cursor.get_index(), "GRANT OPTION");
+  do {
+    const Token& name = cursor.peek_token();
+    const Privileges privilege = name.is("ALL") ? kAllPrivileges : parse_privilege(name.text);
+    // Only the role admin runs the statements that the last three allow.
+    if (privilege == 0 && !name.is_any({"CONNECT", "MAINTAIN", "TEMP", "TEMPORARY"})) cursor.throw_syntax_error();
+    change.privileges |= privilege;
+    change.has_connect |= cursor.read_token().is_any({"ALL", "CONNECT"});
+    cursor.accept_token("PRIVILEGES");
+    if (cursor.peek_token().is("("))
+      cursor.throw_unsupported(cursor.get_index(), "a privilege on columns", "Grant it on a view of those columns.");
+  } while (cursor.accept_token(","));
+  cursor.expect_token("ON");
+  return change;
+}
+
+// From then on, a user that was created without a role has only what is granted, as in PostgreSQL.
+std::vector<CatalogEntry> read_grantees(TransactionContext& context, TokenCursor& cursor, bool is_grant) {
+  cursor.expect_token(is_grant ? "TO" : "FROM");
+  std::vector<CatalogEntry> grantees;
+  do {
+    cursor.accept_token("GROUP");
+    if (cursor.accept_token("PUBLIC")) {
+      grantees.push_back({.oid = kPublicGranteeOid});
+      continue;
+    }
+    const bool is_own = cursor.accept_any({"CURRENT_USER", "CURRENT_ROLE", "SESSION_USER"});
+    CatalogEntry user = get_user_entry(context, is_own ? context.user : cursor.read_folded_name());
+    if (user.oid == kAdminOid) continue;
+    if (user.properties.erase(property::kImplicitRole) != 0) user.properties[property::kGrantsOnly];
+    context.schema.get_store().update_entry(grantees.emplace_back(std::move(user)));
+  } while (cursor.accept_token(","));
+  if (cursor.accept_sequence({"WITH", "INHERIT", "TRUE"}) || !cursor.peek_token().is("WITH")) {
+    if (cursor.accept_sequence({"GRANTED", "BY"})) cursor.read_name();
+    if (!is_grant) read_cascade(cursor);
+    return grantees;
+  }
+  cursor.throw_unsupported(cursor.get_index(), "this option", "Only the role admin grants privileges.");
+}
+
+// `kind` is that of the objects that the privileges are for.
+void apply_change(TransactionContext& context, PrivilegeChange& change, ObjectKind kind, CatalogEntry object) {
+  const Privileges privileges = change.privileges & get_all_privileges(kind);
+  if (change.privileges != kAllPrivileges && privileges != change.privileges)
+    throw SqlException(kInvalidGrantOperation, fmt::format("invalid privilege type for a {}", describe_kind(kind)));
+  for (CatalogEntry& user : change.grantees) {
+    const bool has_role = user.oid != kPublicGranteeOid && !user.has_property(property::kGrantsOnly);
+    if (!change.is_grant) {
+      revoke_privileges(object, user.oid, privileges, has_role);
+      if (has_role && user.properties.try_emplace(property::kHasRevocation).second)
+        context.schema.get_store().update_entry(user);
+      continue;
+    }
+    if (has_role && (privileges & kWritePrivileges) != 0 && context.schema.find_user(user.name)->role == Role::kReadOnly) {
+      throw SqlException(Error{.sqlstate = kInvalidGrantOperation,
+                               .message = fmt::format("user {} has the role read_only, and cannot write", quote_for_message(user.name)),
+                               .hint = "Use ALTER USER ... ROLE none, and grant what it needs."});
+    }
+    grant_privileges(object, user.oid, privileges);
+  }
+  context.schema.get_store().update_entry(object);
+}
+
+// The kind that stands for the objects of a plural such as TABLES.
+ObjectKind read_object_class(TokenCursor& cursor) {
+  if (cursor.accept_token("TABLES")) return kTable;
+  if (cursor.accept_token("SEQUENCES")) return kSequence;
+  if (cursor.accept_any({"FUNCTIONS", "ROUTINES", "PROCEDURES"})) return kProcedure;
+  if (cursor.accept_token("TYPES")) return kEnum;
+  cursor.expect_token("SCHEMAS");
+  return kSchema;
+}
+
+ObjectKind get_object_class(const CatalogEntry& entry) {
+  return entry.kind == kView ? kTable : entry.kind == kFunction ? kProcedure : entry.kind;
+}
+
+// `cursor` is behind ON ALL.
+std::vector<CatalogEntry> read_schema_objects(TransactionContext& context, TokenCursor& cursor) {
+  const Token& plural = cursor.peek_token();
+  const ObjectKind kind = read_object_class(cursor);
+  if (!cursor.accept_sequence({"IN", "SCHEMA"})) cursor.throw_syntax_error();
+  std::vector<CatalogEntry> objects;
+  do {
+    const std::string schema = get_named_entry(context, kSchema, cursor.read_name()).name;
+    for (CatalogEntry& entry : context.schema.get_store().list_entries()) {
+      if (get_object_class(entry) == kind && is_schema_member(context, entry, schema) &&
+          !plural.is(entry.kind == kFunction ? "PROCEDURES" : "FUNCTIONS"))
+        objects.push_back(std::move(entry));
+    }
+  } while (cursor.accept_token(","));
+  return objects;
+}
+
+// `cursor` is behind ON.
+std::vector<CatalogEntry> read_objects(TransactionContext& context, TokenCursor& cursor) {
+  if (cursor.accept_token("ALL")) return read_schema_objects(context, cursor);
+  const bool has_keyword = cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"TO", "FROM"});
+  const Token keyword = has_keyword ? cursor.read_token() : Token{.text = "TABLE"};
+  std::vector<CatalogEntry> objects;
+  do {
+    const std::string name = read_qualified_name(cursor).get_stored_name();
+    if (keyword.is("TABLE")) {
+      objects.push_back(get_relation_entry(context, name, {kTable, kView, kSequence}));
+    } else if (keyword.is("SEQUENCE")) {
+      objects.push_back(get_relation_entry(context, name, {kSequence}));
+    } else if (keyword.is_any({"SCHEMA", "TYPE"})) {
+      objects.push_back(get_named_entry(context, keyword.is("TYPE") ? kEnum : kSchema, name));
+    } else if (keyword.is_any({"FUNCTION", "PROCEDURE", "ROUTINE"})) {
+      const bool is_procedure = keyword.is("PROCEDURE") || (keyword.is("ROUTINE") && context.schema.find_procedure(name) != nullptr);
+      objects.push_back(get_named_entry(context, is_procedure ? kProcedure : kFunction, name));
+      if (cursor.peek_token().is("(")) cursor.skip_parentheses();
+    } else {
+      cursor.throw_unsupported(cursor.get_index() - 2, "a privilege on this kind of object");
+    }
+  } while (cursor.accept_token(","));
+  return objects;
+}
+
+void change_memberships(TransactionContext& context, TokenCursor& cursor) {
+  CatalogStore& store = context.schema.get_store();
+  const bool is_grant = cursor.read_token().is("GRANT");
+  std::vector<std::string> role_names;
+  do {
+    role_names.push_back(cursor.read_folded_name());
+  } while (cursor.accept_token(","));
+  for (CatalogEntry& member : read_grantees(context, cursor, is_grant)) {
+    for (const std::string& name : role_names) {
+      const CatalogEntry role = get_user_entry(context, name);
+      if (is_grant && !role.has_property(property::kGrantsOnly) && !role.has_property(property::kImplicitRole)) {
+        cursor.throw_unsupported(1, "membership in a user with the role read_only, read_write or admin",
+                                 "Use ALTER USER ... ROLE, or a role from CREATE ROLE.");
+      }
+      if (member.oid == kPublicGranteeOid ||
+          (is_grant && std::ranges::count(make_grantee(role, {}, store.list_children(0, kUser)).oids, member.oid) != 0))
+        throw SqlException(kInvalidGrantOperation, fmt::format("role {} cannot have this member", quote_for_message(name)));
+      set_membership(member, role.oid, is_grant);
+      store.update_entry(member);
+    }
+  }
+}
+
+}  // namespace
+
+void change_privileges(TransactionContext& context, TokenCursor& cursor) {
+  if (!has_token(cursor.get_text(), [](const Token& token, const Token&) { return token.is("ON"); }))
+    return change_memberships(context, cursor);
+  PrivilegeChange change = read_privileges(cursor);
+  if (cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"TO", "FROM"}) && cursor.accept_token("DATABASE")) {
+    if (!change.is_grant && change.has_connect)
+      cursor.throw_unsupported(0, "revoking CONNECT", "Use ALTER USER ... NOLOGIN.");
+    // Every user may connect. Unlike a grant on objects, this one does not replace a user's implicit role.
+    return cursor.set_index(cursor.get_token_count());
+  }
+  std::vector<CatalogEntry> objects = read_objects(context, cursor);
+  change.grantees = read_grantees(context, cursor, change.is_grant);
+  for (CatalogEntry& object : objects) apply_change(context, change, object.kind, object);
+}
+
+void alter_default_privileges(TransactionContext& context, TokenCursor& cursor) {
+  cursor.accept_sequence({"ALTER", "DEFAULT", "PRIVILEGES"});
+  std::vector<std::string> schemas;
+  while (cursor.peek_token().is_any({"FOR", "IN"})) {
+    // The defaults apply whichever user with the role admin creates an object.
+    const bool is_schema_list = cursor.accept_sequence({"IN", "SCHEMA"});
+    if (!is_schema_list && !cursor.accept_sequence({"FOR", "ROLE"}) && !cursor.accept_sequence({"FOR", "USER"})) cursor.throw_syntax_error();
+    do {
+      const std::string name = cursor.read_name();
+      if (is_schema_list) schemas.push_back(get_named_entry(context, kSchema, name).name);
+    } while (cursor.accept_token(","));
+  }
+  if (schemas.empty()) schemas.emplace_back();
+  PrivilegeChange change = read_privileges(cursor);
+  const ObjectKind kind = read_object_class(cursor);
+  change.grantees = read_grantees(context, cursor, change.is_grant);
+  CatalogStore& store = context.schema.get_store();
+  for (const std::string& schema : schemas) {
+    const CatalogEntry empty{.kind = kDefaultPrivileges, .name = schema, .number = static_cast<int64_t>(kind)};
+    std::vector<CatalogEntry> entries = store.list_children(0, kDefaultPrivileges);
+    std::erase_if(entries, [&](const CatalogEntry& entry) { return entry.name != schema || entry.number != empty.number; });
+    apply_change(context, change, kind, entries.empty() ? store.add_entry(empty) : entries.front());
+  }
+}
+
+void apply_default_privileges(TransactionContext& context, int64_t first_oid) {
+  CatalogStore& store = context.schema.get_store();
+  if (store.read_next_oid() == first_oid) return;
+  std::vector<CatalogEntry> defaults = store.list_children(0, kDefaultPrivileges);
+  if (defaults.empty()) return;
+  // Those for all schemas come first.
+  std::ranges::stable_sort(defaults, {}, &CatalogEntry::name);
+  for (CatalogEntry& object : store.list_entries()) {
+    for (const CatalogEntry& entry : defaults) {
+      if (object.oid < first_oid || get_object_class(object) != static_cast<ObjectKind>(entry.number) ||
+          (!entry.name.empty() && !is_schema_member(context, object, entry.name)))
+        continue;
+      copy_privileges(entry, object);
+      store.update_entry(object);
+    }
+  }
+}
+
+void set_owner(TransactionContext& context, CatalogEntry& object, const std::string& user) {
+  CatalogStore& store = context.schema.get_store();
+  const std::optional<CatalogEntry> owner = store.find_entry({kUser}, user);
+  if (!owner && object.properties.erase(property::kOwner) == 0) return;
+  if (owner) object.properties[property::kOwner] = std::to_string(owner->oid);
+  store.update_entry(object);
+  for (CatalogEntry& sequence : store.list_children(object.oid, kSequence)) set_owner(context, sequence, user);
+}
+
+bool accept_owner_change(TransactionContext& context, CatalogEntry& object, TokenCursor& cursor) {
+  if (!cursor.accept_sequence({"OWNER", "TO"})) return false;
+  set_owner(context, object, cursor.read_name());
+  return true;
+}
+
+}  // namespace quorate::sql
