@@ -2,6 +2,9 @@
 
 import asyncio
 import datetime
+import hashlib
+import hmac
+import ipaddress
 
 import asyncpg
 import psycopg
@@ -101,3 +104,58 @@ def test_block_stays_aborted_unless_its_commit_failed(connection, table, timing,
     assert connection.info.transaction_status == expected_status
     connection.rollback()
     assert connection.execute(f"SELECT count(*) FROM {table}_child").fetchone() == (0,)
+
+
+def test_whole_row_in_a_trigger_follows_its_table(connection, table):
+    connection.execute(f"""
+        CREATE TABLE {table}_log (fields JSONB);
+        CREATE TRIGGER {table}_audit AFTER INSERT ON {table} BEGIN
+          INSERT INTO {table}_log VALUES (to_jsonb(NEW));
+        END;
+        ALTER TABLE {table} ADD extra INT DEFAULT 2; INSERT INTO {table} (id) VALUES (1)""")
+    assert connection.execute(f"TABLE {table}_log").fetchall() == [({"id": 1, "value": None, "extra": 2},)]
+
+
+def test_network_addresses_in_binary_format(connection):
+    values = (ipaddress.ip_address("10.0.0.1"), ipaddress.ip_interface("2001:db8::1/64"),
+              ipaddress.ip_network("10.0.0.0/8"))
+    assert connection.execute("SELECT %b, %b, %b", values, binary=True).fetchone() == values
+
+
+def test_functions_of_extensions(connection):
+    connection.execute('CREATE EXTENSION pgcrypto; CREATE EXTENSION IF NOT EXISTS "uuid-ossp"')
+    assert connection.execute("""
+        SELECT digest('a', 'sha1'), hmac('a', 'key', 'sha256'), (SELECT count(*) FROM pg_extension),
+               count(DISTINCT uuid_generate_v4()), count(DISTINCT gen_random_bytes(16))
+        FROM generate_series(1, 5)""").fetchone() == (
+            hashlib.sha1(b"a").digest(), hmac.digest(b"key", b"a", "sha256"), 2, 5, 5)
+    connection.execute('DROP EXTENSION pgcrypto, "uuid-ossp"')
+
+
+def test_database_is_created_only_while_empty_and_never_dropped(start_cluster):
+    cluster = start_cluster("--layout", "1")
+    with cluster.nodes[0].connect() as connection:
+        connection.execute(f"CREATE DATABASE {cluster.name} ENCODING 'UTF8'")
+        connection.execute("CREATE TABLE t AS SELECT 1 AS a; DROP DATABASE IF EXISTS other")
+        for statement, sqlstate in [(f"CREATE DATABASE {cluster.name}", "42P04"),
+                                    (f"DROP DATABASE {cluster.name}", "55006"),
+                                    ("CREATE DATABASE other", "0A000"), ("DROP DATABASE other", "3D000")]:
+            with expect_sqlstate(sqlstate):
+                connection.execute(statement)
+        assert connection.execute("TABLE t").fetchall() == [(1,)]
+
+
+def test_sequence_with_an_increment_is_unique_across_nodes(cluster, unique_name):
+    def draw_values():
+        return [node.query(f"SELECT nextval('{unique_name}')")[0][0] for node in cluster.nodes * 2]
+
+    cluster.nodes[0].query(f"CREATE SEQUENCE {unique_name} INCREMENT 50")
+    earlier_values = draw_values()
+    assert len(set(earlier_values)) == len(earlier_values) and {value % 50 for value in earlier_values} == {1}
+    cluster.nodes[0].query(f"ALTER SEQUENCE {unique_name} INCREMENT 7")
+    later_values = draw_values()
+    assert min(later_values) > max(earlier_values) and len({value % 7 for value in later_values}) == 1
+    with cluster.nodes[-1].connect(autocommit=False) as block:
+        block.execute(f"SELECT setval('{unique_name}', 3, false)")
+        block.rollback()
+    assert min(draw_values()) == 3

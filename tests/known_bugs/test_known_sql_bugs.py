@@ -71,10 +71,3 @@ def test_statement_timestamp_advances_in_a_block(connection):
         connection.execute("SELECT now()")
         time.sleep(0.01)
         assert connection.execute("SELECT statement_timestamp() > now()").fetchall() == [(True,)]
-
-
-def test_whole_row_in_a_view_follows_its_table(connection, unique_name):
-    connection.execute("""CREATE TABLE {0} (a INT); INSERT INTO {0} VALUES (1);
-                          CREATE VIEW {0}_view AS SELECT to_jsonb(t) AS fields FROM {0} t;
-                          ALTER TABLE {0} ADD b INT DEFAULT 2""".format(unique_name))
-    assert connection.execute(f"SELECT fields FROM {unique_name}_view").fetchall() == [({"a": 1, "b": 2},)]

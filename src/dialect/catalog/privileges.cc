@@ -37,7 +37,7 @@ void change_property(CatalogEntry& entry, std::string_view prefix, int64_t oid, 
 // As in PostgreSQL.
 Privileges get_public_defaults(const CatalogEntry& object) {
   if (object.kind == ObjectKind::kProcedure || object.kind == ObjectKind::kFunction) return kExecute;
-  return object.kind == ObjectKind::kEnum || object.oid == kPublicSchemaOid ? kUsage : Privileges{0};
+  return object.kind == ObjectKind::kEnum || object.oid == kPublicSchemaOid ? Privileges{kUsage} : 0;
 }
 
 std::string format_acl_name(std::span<const CatalogEntry> users, int64_t oid) {

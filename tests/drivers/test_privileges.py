@@ -1,0 +1,195 @@
+"""GRANT and REVOKE decide what a user may do, on every path by which a statement runs."""
+
+import random
+
+import psycopg
+import pytest
+
+from support.sql import expect_sqlstate
+from support.waiting import wait_until
+
+SCHEMA = """
+    CREATE TABLE accounts (id INT PRIMARY KEY, balance INT); INSERT INTO accounts VALUES (1, 10), (2, 20);
+    CREATE TABLE entries (id INT PRIMARY KEY, account_id INT REFERENCES accounts ON DELETE CASCADE);
+    INSERT INTO entries VALUES (1, 1);
+    CREATE VIEW totals AS SELECT sum(balance) AS total FROM accounts;
+    CREATE SEQUENCE numbers;
+    CREATE SCHEMA audit; CREATE TABLE audit.events (id INT);
+    CREATE ROLE clerk LOGIN PASSWORD 'secret'; CREATE ROLE staff; GRANT staff TO clerk"""
+TABLE_PRIVILEGES = ["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "ALL"]
+PRIVILEGES_BY_OBJECT = {
+    "accounts": TABLE_PRIVILEGES, "TABLE entries": TABLE_PRIVILEGES, "totals": ["SELECT"],
+    "audit.events": ["SELECT"], "ALL TABLES IN SCHEMA public": TABLE_PRIVILEGES[:-1],
+    "SEQUENCE numbers": ["USAGE", "SELECT", "UPDATE"], "SCHEMA audit": ["USAGE"]}
+STATEMENTS = [
+    "SELECT count(*) FROM accounts", "SELECT balance FROM accounts WHERE id = 1", "TABLE totals",
+    "SELECT 1 FROM accounts FOR UPDATE", "SELECT (SELECT max(id) FROM entries) FROM totals",
+    "WITH accounts AS (SELECT 1) SELECT * FROM accounts", "WITH totals AS (TABLE accounts) TABLE totals",
+    "SELECT * FROM totals, LATERAL (SELECT 1 FROM entries WHERE id < total) e", "TABLE audit.events",
+    "INSERT INTO accounts VALUES (3, 0)", "INSERT INTO accounts VALUES (3, 0) RETURNING balance",
+    "INSERT INTO accounts VALUES (3, 0) RETURNING 1", "INSERT INTO entries VALUES (2, 2)",
+    "INSERT INTO entries SELECT id + 5, id FROM accounts",
+    "INSERT INTO accounts VALUES (1, 0) ON CONFLICT DO NOTHING",
+    "INSERT INTO accounts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET balance = 0",
+    "UPDATE accounts SET balance = 0", "UPDATE accounts SET balance = balance + 1",
+    "UPDATE accounts SET balance = 0 WHERE id = 1", "DELETE FROM accounts", "DELETE FROM entries RETURNING *",
+    "DELETE FROM entries USING accounts WHERE accounts.id = account_id",
+    "WITH gone AS (DELETE FROM entries RETURNING 1) SELECT count(*) FROM gone",
+    "TRUNCATE entries", "TRUNCATE accounts CASCADE",
+    "SELECT nextval('numbers')", "SELECT setval('numbers', 5)", "SELECT last_value FROM numbers",
+]
+
+
+def is_allowed(connection, statement):
+    try:
+        with connection.transaction(force_rollback=True):
+            connection.execute(statement)
+        return True
+    except psycopg.errors.InsufficientPrivilege:
+        return False
+
+
+def test_random_grants_allow_what_postgres_allows(postgres_database, start_cluster):
+    connection_strings = [postgres_database, start_cluster("--layout", "1").nodes[0].connection_string]
+    admins = [psycopg.connect(target, autocommit=True) for target in connection_strings]
+    for admin in admins:
+        admin.execute(SCHEMA)
+    clerks = [psycopg.connect(target, user="clerk", password="secret", autocommit=True)
+              for target in connection_strings]
+    generator = random.Random(1)
+    allowed_statements = set()
+    for _ in range(60):
+        target, privileges = generator.choice(list(PRIVILEGES_BY_OBJECT.items()))
+        verb, preposition = generator.choice([("GRANT", "TO"), ("REVOKE", "FROM")])
+        grantee = generator.choice(["clerk", "clerk", "staff", "PUBLIC"])
+        change = f"{verb} {generator.choice(privileges)} ON {target} {preposition} {grantee}"
+        for admin in admins:
+            admin.execute(change)
+        expected, actual = ({statement for statement in STATEMENTS if is_allowed(clerk, statement)}
+                            for clerk in clerks)
+        assert actual == expected, change
+        allowed_statements |= actual
+        expected, actual = (admin.execute("""
+            SELECT grantee::text, table_name::text, privilege_type::text,
+                   has_table_privilege('clerk', table_schema || '.' || table_name, 'DELETE')
+            FROM information_schema.table_privileges
+            WHERE grantee <> 'admin' AND table_schema IN ('public', 'audit')
+            ORDER BY 1, 2, 3""").fetchall() for admin in admins)
+        assert actual == expected, change
+    assert len(allowed_statements) > len(STATEMENTS) * 3 // 4
+    for connection in admins + clerks:
+        connection.close()
+
+
+@pytest.fixture
+def user(cluster, connection, table):
+    """A connection of a new user, who has the name of `table` and no privileges."""
+    connection.execute(f"CREATE ROLE {table} LOGIN PASSWORD 'secret'")
+    with cluster.nodes[-1].connect(user=table, password="secret") as user_connection:
+        yield user_connection
+
+
+def test_revoke_reaches_prepared_statements_and_procedures(cluster, connection, table, user):
+    connection.execute(f"CREATE PROCEDURE {table}_add(id INT) AS $$ INSERT INTO {table} VALUES (:id) $$")
+    statements = [f"INSERT INTO {table} (id) VALUES (%s)", f"CALL {table}_add(%s)",
+                  f"SELECT value FROM {table} WHERE id = %s"]
+    keys = iter(range(1000))
+    cluster.nodes[0].query(f"GRANT SELECT, INSERT ON {table} TO {table}")
+    for statement in statements * 5:
+        user.execute(statement, [next(keys)], prepare=True)
+    cluster.nodes[0].query(f"REVOKE ALL ON {table} FROM {table}")
+    for statement in statements * 5:
+        connection.execute(statement, [next(keys)], prepare=True)  # Caches the plan that both users share.
+        with expect_sqlstate("42501"):
+            user.execute(statement, [next(keys)], prepare=True)
+    assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (20,)
+
+
+def test_procedure_needs_execute(connection, table, user):
+    connection.execute(f"CREATE PROCEDURE {table}_run() AS $$ SELECT 1 $$")
+    user.execute(f"CALL {table}_run()")
+    connection.execute(f"REVOKE EXECUTE ON PROCEDURE {table}_run() FROM PUBLIC")
+    with expect_sqlstate("42501"):
+        user.execute(f"CALL {table}_run()")
+
+
+def test_job_has_the_privileges_of_its_user(connection, table, user):
+    connection.execute(f"CREATE PROCEDURE {table}_add() AS $$ INSERT INTO {table} VALUES (1) $$")
+    job_id, = user.execute(f"SELECT enqueue('{table}_add')").fetchone()
+    wait_until(lambda: connection.execute("SELECT job_state(%s)", [job_id]).fetchone() == ("failed",))
+    connection.execute(f"GRANT INSERT ON {table} TO {table}")
+    user.execute("SELECT retry_job(%s)", [job_id])
+    wait_until(lambda: connection.execute(f"SELECT id FROM {table}").fetchall() == [(1,)])
+
+
+@pytest.mark.parametrize("column", ["other INT", "other INT REFERENCES {}"])
+def test_copy_and_cursors_need_privileges(connection, table, user, column):
+    connection.execute(f"ALTER TABLE {table} ADD {column.format(table)}")
+    with expect_sqlstate("42501"), user.cursor().copy(f"COPY {table} (id) FROM STDIN") as copy:
+        copy.write_row([1])
+    connection.execute(f"GRANT INSERT ON {table} TO {table}")
+    with user.cursor().copy(f"COPY {table} (id) FROM STDIN") as copy:
+        copy.write_row([1])
+    for source in table, f"(TABLE {table})":
+        with expect_sqlstate("42501"), user.cursor().copy(f"COPY {source} TO STDOUT") as copy:
+            list(copy)
+    with expect_sqlstate("42501"), user.transaction():
+        user.execute(f"DECLARE rows CURSOR FOR TABLE {table}; FETCH rows")
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT 1 IN {}", "REPLACE INTO {} VALUES (1)", "INSERT OR REPLACE INTO {} VALUES (1)",
+    "UPDATE OR REPLACE {} SET id = 1", "UPDATE {} SET value = '' WHERE rowid = 1", "EXPLAIN TABLE main.{}"])
+def test_sqlite_syntax_needs_privileges(connection, table, user, statement):
+    connection.execute(f"""CREATE TABLE {table}_keys (id INT PRIMARY KEY);
+                           GRANT INSERT, UPDATE ON {table}, {table}_keys TO {table}""")
+    with expect_sqlstate("42501"):
+        user.execute(statement.format(table if "value" in statement else f"{table}_keys"))
+
+
+@pytest.mark.parametrize("statement", [
+    "GRANT ALL ON {0} TO {0}", "ALTER USER {0} ROLE read_write", "ALTER ROLE {0} SUPERUSER",
+    "ALTER TABLE {0} OWNER TO {0}", "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO {0}"])
+def test_only_admins_change_privileges(table, user, statement):
+    with expect_sqlstate("42501"):
+        user.execute(statement.format(table))
+
+
+def test_revoke_narrows_a_role(connection, table, user):
+    connection.execute(f"""ALTER USER {table} ROLE read_only; CREATE VIEW {table}_ids AS SELECT id FROM {table};
+                           REVOKE SELECT ON {table} FROM {table}; ALTER TABLE {table} RENAME TO {table}_2""")
+    user.execute(f"TABLE {table}_ids")
+    with expect_sqlstate("42501"):
+        user.execute(f"TABLE {table}_2")
+    with expect_sqlstate("0LP01"):
+        connection.execute(f"GRANT INSERT ON {table}_2 TO {table}")
+    connection.execute(f"GRANT SELECT ON {table}_2 TO {table}")
+    user.execute(f"TABLE {table}_2")
+
+
+def test_first_grant_replaces_the_implicit_role(cluster, connection, table):
+    connection.execute(f"CREATE USER {table} PASSWORD 'secret'")
+    with cluster.nodes[0].connect(user=table, password="secret") as user:
+        user.execute(f"DELETE FROM {table}")
+        connection.execute(f"GRANT SELECT ON {table} TO {table}")
+        user.execute(f"TABLE {table}")
+        with expect_sqlstate("42501"):
+            user.execute(f"DELETE FROM {table}")
+
+
+def test_new_objects_get_default_privileges_and_owners_get_all(connection, table, user):
+    connection.execute(f"""
+        CREATE SCHEMA {table} AUTHORIZATION {table}; CREATE TABLE {table}.earlier (id INT);
+        ALTER DEFAULT PRIVILEGES IN SCHEMA {table} GRANT SELECT ON TABLES TO {table};
+        CREATE TABLE {table}.later (id INT); CREATE TABLE {table}_other (id INT);
+        ALTER TABLE {table} OWNER TO {table}""")
+    assert [is_allowed(user, f"TABLE {table}{suffix}") for suffix in (".earlier", ".later", "_other", "")] == [
+        False, True, False, True]
+
+
+def test_dropped_user_leaves_no_privileges_and_nologin_holds(cluster, connection, table, user):
+    connection.execute(f"""GRANT ALL ON {table} TO {table}; DROP ROLE {table};
+                           CREATE ROLE {table} PASSWORD 'secret'""")
+    assert connection.execute(f"SELECT has_table_privilege('{table}', '{table}', 'SELECT')").fetchone() == (False,)
+    with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+        cluster.nodes[0].connect(user=table, password="secret")
