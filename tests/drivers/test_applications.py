@@ -134,8 +134,11 @@ def test_functions_of_extensions(connection):
 
 def test_database_is_created_only_while_empty_and_never_dropped(start_cluster):
     cluster = start_cluster("--layout", "1")
+    with cluster.nodes[0].connect(dbname="postgres") as maintenance:
+        maintenance.execute(f"CREATE DATABASE {cluster.name} ENCODING 'UTF8'")
+        with expect_sqlstate("25006"):
+            maintenance.execute("CREATE TABLE t (a INT)")
     with cluster.nodes[0].connect() as connection:
-        connection.execute(f"CREATE DATABASE {cluster.name} ENCODING 'UTF8'")
         connection.execute("CREATE TABLE t AS SELECT 1 AS a; DROP DATABASE IF EXISTS other")
         for statement, sqlstate in [(f"CREATE DATABASE {cluster.name}", "42P04"),
                                     (f"DROP DATABASE {cluster.name}", "55006"),

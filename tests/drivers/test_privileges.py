@@ -116,10 +116,11 @@ def test_procedure_needs_execute(connection, table, user):
 def test_job_has_the_privileges_of_its_user(connection, table, user):
     connection.execute(f"CREATE PROCEDURE {table}_add() AS $$ INSERT INTO {table} VALUES (1) $$")
     job_id, = user.execute(f"SELECT enqueue('{table}_add')").fetchone()
-    wait_until(lambda: connection.execute("SELECT job_state(%s)", [job_id]).fetchone() == ("failed",))
+    wait_until(lambda: connection.execute("SELECT job_state(%s)", [job_id]).fetchone() == ("failed",),
+               "the job to fail")
     connection.execute(f"GRANT INSERT ON {table} TO {table}")
     user.execute("SELECT retry_job(%s)", [job_id])
-    wait_until(lambda: connection.execute(f"SELECT id FROM {table}").fetchall() == [(1,)])
+    wait_until(lambda: connection.execute(f"SELECT id FROM {table}").fetchall() == [(1,)], "the job's row")
 
 
 @pytest.mark.parametrize("column", ["other INT", "other INT REFERENCES {}"])

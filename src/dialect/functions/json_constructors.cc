@@ -35,7 +35,8 @@ void append_json_value(std::string& output, Value value, Type type, std::string_
     }
     output += '}';
   } else {
-    cast_value(value, type, {Type::kText}, get_session_time_zone());
+    // A cast would add the prefix length to an inet.
+    cast_value(value, type == Type::kInet ? Type::kText : type, {Type::kText}, get_session_time_zone());
     append_json_scalar(output, std::move(std::get<std::string>(value)), type);
   }
   check_value_size(output.size());

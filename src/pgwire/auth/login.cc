@@ -92,7 +92,8 @@ class Login : public std::enable_shared_from_this<Login> {
     append_protocol_negotiation(output_, startup);
     CheckedAccount account = co_await authenticate(startup.user);
 
-    if (startup.database != resources_.database_name) {
+    const bool is_own_database = startup.database == resources_.database_name;
+    if (!is_own_database && startup.database != kMaintenanceDatabase) {
       throw FatalError(
           Error{.sqlstate = sqlstate::kInvalidCatalogName,
                 .message = fmt::format("database \"{}\" does not exist", startup.database),
@@ -109,7 +110,7 @@ class Login : public std::enable_shared_from_this<Login> {
     }
     const node::ConnectionId connection_id = ++resources_.last_connection_id;
     ClientIdentity identity{connection_id, make_cancel_key(connection_id), startup.user,
-                            Settings(startup.user, startup.settings), std::move(account)};
+                            Settings(startup.user, startup.settings), std::move(account), !is_own_database};
     co_await send_output();
     resources_.on_login({{tcp_socket_.release(), "release"},
                          std::move(socket_),

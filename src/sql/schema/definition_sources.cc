@@ -97,7 +97,7 @@ void replace_view_references(TransactionContext& context, const std::string& tab
       is_opaque |= reference.has_column_list && !keeps_positions;
       if (!replacement.empty())
         edits.push_back(
-            {reference.range, replacement + (reference.has_alias ? "" : " " + format_identifier(name.name))});
+            {reference.range, replacement + (reference.has_alias ? "" : " AS " + format_identifier(name.name))});
     }
     view.source = is_opaque ? "" : apply_text_edits(cursor, edits);
     context.schema.get_store().update_entry(view);
