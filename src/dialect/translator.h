@@ -7,9 +7,9 @@
 #include <span>
 
 #include "base/error.h"
+#include "dialect/privilege.h"
 #include "dialect/schema.h"
 #include "dialect/types/value_type.h"
-#include "dialect/privilege.h"
 
 namespace quorate::sql {
 

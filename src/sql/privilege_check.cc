@@ -7,13 +7,15 @@
 
 namespace quorate::sql {
 
-void check_grantee_privileges(TransactionContext& context, ObjectKind kind, const std::string& name, Privileges privileges) {
+void check_grantee_privileges(TransactionContext& context, ObjectKind kind, const std::string& name,
+                              Privileges privileges) {
   const ObjectAccess& access = context.schema.get_object_access(context.user, kind, name);
   if (access.has_schema_usage && (access.privileges & privileges) != 0) return;
   const QualifiedName parts = split_stored_name(context.schema, name);
   throw SqlException(sqlstate::kInsufficientPrivilege,
-                     access.has_schema_usage ? fmt::format("permission denied for {} {}", describe_kind(access.kind), parts.name)
-                                             : "permission denied for schema " + parts.schema);
+                     access.has_schema_usage
+                         ? fmt::format("permission denied for {} {}", describe_kind(access.kind), parts.name)
+                         : "permission denied for schema " + parts.schema);
 }
 
 }  // namespace quorate::sql

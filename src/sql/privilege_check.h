@@ -5,17 +5,22 @@
 
 namespace quorate::sql {
 
-void check_grantee_privileges(TransactionContext& context, ObjectKind kind, const std::string& name, Privileges privileges);
+void check_grantee_privileges(TransactionContext& context, ObjectKind kind, const std::string& name,
+                              Privileges privileges);
 
-// Throws 42501 unless the user has one of `privileges` on the object, and USAGE on its schema. kTable stands for
-// any relation. An object without an entry in the catalog, such as quorate_jobs, needs none.
-inline void check_privileges(TransactionContext& context, ObjectKind kind, const std::string& name, Privileges privileges) {
-  if (context.needs_privilege_checks) [[unlikely]] check_grantee_privileges(context, kind, name, privileges);
+// Throws 42501 unless the user has one of `privileges` on the object, and USAGE on its schema. kTable stands
+// for any relation. An object without an entry in the catalog, such as quorate_jobs, needs none.
+inline void check_privileges(TransactionContext& context, ObjectKind kind, const std::string& name,
+                             Privileges privileges) {
+  if (context.needs_privilege_checks) [[unlikely]]
+    check_grantee_privileges(context, kind, name, privileges);
 }
 
 inline void check_accesses(TransactionContext& context, std::span<const RelationAccess> accesses) {
-  if (!context.needs_privilege_checks) [[likely]] return;
-  for (const auto& [relation, privilege] : accesses) check_grantee_privileges(context, ObjectKind::kTable, relation, privilege);
+  if (!context.needs_privilege_checks) [[likely]]
+    return;
+  for (const auto& [relation, privilege] : accesses)
+    check_grantee_privileges(context, ObjectKind::kTable, relation, privilege);
 }
 
 }  // namespace quorate::sql

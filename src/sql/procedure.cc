@@ -2,10 +2,10 @@
 
 #include "base/sqlstate.h"
 #include "dialect/types/call_argument.h"
+#include "sql/privilege_check.h"
 #include "sql/request_ids/former_procedures.h"
 #include "sql/schema/dropped_columns.h"
 #include "sqlite/authorizer.h"
-#include "sql/privilege_check.h"
 
 namespace quorate::sql {
 namespace {

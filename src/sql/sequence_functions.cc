@@ -6,11 +6,11 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
+#include "sql/privilege_check.h"
 #include "sql/request_ids/request_record.h"
 #include "sql/schema/definition_support.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/nondeterministic_error.h"
-#include "sql/privilege_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -50,14 +50,17 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   context.has_drawn_serial_key = true;
   const SequenceState& state = get_state(context, first_counter);
   const KeyDraw key = describe_key_draw(context, first_counter);
-  // A sequence with other options than the defaults has left its first counter. A column checks its own range.
-  const SequenceOptions options =
-      is_named || state.counter != first_counter ? context.schema.get_counter_options(first_counter) : SequenceOptions();
+  // A sequence with other options than the defaults has left its first counter. A column checks its own
+  // range.
+  const SequenceOptions options = is_named || state.counter != first_counter
+                                      ? context.schema.get_counter_options(first_counter)
+                                      : SequenceOptions();
   const int64_t step_count = context.inputs.draw_sequence_value(state.counter, key);
   const std::optional<int64_t> value = options.advance_value(state.offset, step_count);
   if (!value) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
-                       fmt::format("nextval: reached {} value of the sequence", options.increment > 0 ? "maximum" : "minimum"));
+                       fmt::format("nextval: reached {} value of the sequence",
+                                   options.increment > 0 ? "maximum" : "minimum"));
   }
   if (is_named && context.inputs.is_recording() && !context.sequences.calls_setval)
     context.sequences.cached_values[state.counter] = step_count;
@@ -78,7 +81,8 @@ Value draw_named_value(TransactionContext& context, std::span<Value> arguments) 
 
 // `value` may be computed from the result of an earlier nextval. Throws unless that was the highest one
 // issued.
-void check_cached_value(TransactionContext& context, const SequenceState& state, int64_t value, int64_t increment) {
+void check_cached_value(TransactionContext& context, const SequenceState& state, int64_t value,
+                        int64_t increment) {
   const auto cached = context.sequences.cached_values.extract(state.counter);
   if (cached.empty() || (__int128{value} - state.offset) / increment < cached.mapped()) return;
   const SequenceRange run = context.inputs.discard_cached_values(state.counter);
@@ -140,7 +144,8 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   }
   if (arguments.size() == 3) convert_value(arguments[2], Type::kBoolean);
   const bool is_called = arguments.size() == 2 || std::get<int64_t>(arguments[2]) != 0;
-  const SequenceValue call{std::string(kCallPrefix) + sequence.counter, is_called ? value : get_restart_offset(value, sequence.options)};
+  const SequenceValue call{std::string(kCallPrefix) + sequence.counter,
+                           is_called ? value : get_restart_offset(value, sequence.options)};
   if (context.inputs.is_recording()) {
     const SequenceState& replaced = get_state(context, sequence.counter);
     check_cached_value(context, replaced, value, sequence.options.increment);
@@ -252,7 +257,8 @@ SequenceChanges accept_changed_sequences(TransactionContext& context) {
     sequences.replayed.erase(first_counter);
     sequences.stored[first_counter] = new_states[first_counter] = state;
     if (context.inputs.is_recording())
-      sequences.updates.push_back(make_update(sequences, first_counter, state, context.schema.get_counter_options(first_counter)));
+      sequences.updates.push_back(
+          make_update(sequences, first_counter, state, context.schema.get_counter_options(first_counter)));
   }
   return new_states;
 }

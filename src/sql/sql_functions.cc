@@ -49,7 +49,8 @@ Value make_bounded_random_blob(Inputs& inputs, Value& size_argument) {
   const auto* size = std::get_if<int64_t>(&size_argument);
   if (size == nullptr) return {};
   if (*size < 1 || *size > kMaxSize)
-    throw SqlException(sqlstate::kDataException, fmt::format("gen_random_bytes takes a length from 1 to {}", kMaxSize));
+    throw SqlException(sqlstate::kDataException,
+                       fmt::format("gen_random_bytes takes a length from 1 to {}", kMaxSize));
   return make_random_blob(inputs, size_argument);
 }
 

@@ -157,8 +157,9 @@ def test_only_admins_change_privileges(table, user, statement):
 
 
 def test_revoke_narrows_a_role(connection, table, user):
-    connection.execute(f"""ALTER USER {table} ROLE read_only; CREATE VIEW {table}_ids AS SELECT id FROM {table};
-                           REVOKE SELECT ON {table} FROM {table}; ALTER TABLE {table} RENAME TO {table}_2""")
+    connection.execute(f"""
+        ALTER USER {table} ROLE read_only; CREATE VIEW {table}_ids AS SELECT id FROM {table};
+        REVOKE SELECT ON {table} FROM {table}; ALTER TABLE {table} RENAME TO {table}_2""")
     user.execute(f"TABLE {table}_ids")
     with expect_sqlstate("42501"):
         user.execute(f"TABLE {table}_2")
@@ -184,13 +185,13 @@ def test_new_objects_get_default_privileges_and_owners_get_all(connection, table
         ALTER DEFAULT PRIVILEGES IN SCHEMA {table} GRANT SELECT ON TABLES TO {table};
         CREATE TABLE {table}.later (id INT); CREATE TABLE {table}_other (id INT);
         ALTER TABLE {table} OWNER TO {table}""")
-    assert [is_allowed(user, f"TABLE {table}{suffix}") for suffix in (".earlier", ".later", "_other", "")] == [
-        False, True, False, True]
+    suffixes = [".earlier", ".later", "_other", ""]
+    assert [suffix for suffix in suffixes if is_allowed(user, f"TABLE {table}{suffix}")] == [".later", ""]
 
 
 def test_dropped_user_leaves_no_privileges_and_nologin_holds(cluster, connection, table, user):
     connection.execute(f"""GRANT ALL ON {table} TO {table}; DROP ROLE {table};
                            CREATE ROLE {table} PASSWORD 'secret'""")
-    assert connection.execute(f"SELECT has_table_privilege('{table}', '{table}', 'SELECT')").fetchone() == (False,)
+    assert not connection.execute(f"SELECT has_table_privilege('{table}', '{table}', 'SELECT')").fetchone()[0]
     with pytest.raises(psycopg.OperationalError, match="authentication failed"):
         cluster.nodes[0].connect(user=table, password="secret")

@@ -52,7 +52,8 @@ def run_database(is_postgres: bool) -> Iterator[str]:
         with run_postgres() as connection_string:
             yield create_database(connection_string)
     else:
-        with contextlib.closing(Cluster("--layout", "1", "--no-emulation", "--memory-limit", "2GiB")) as cluster:
+        cluster = Cluster("--layout", "1", "--no-emulation", "--memory-limit", "2GiB")
+        with contextlib.closing(cluster):
             yield cluster.nodes[0].connection_string
 
 

@@ -46,7 +46,8 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
     children[entry.parent_oid].push_back(&entry);
     if (entry.kind == kSchema) schemas_.push_back(entry);
     if (entry.kind == kSequence) sequence_names_[entry.source] = entry.name;
-    if (entry.kind == kUser) users_.emplace_back(entry).number = static_cast<int64_t>(schema.get_user_role(entry.name));
+    if (entry.kind == kUser)
+      users_.emplace_back(entry).number = static_cast<int64_t>(schema.get_user_role(entry.name));
     if (entry.kind == kProcedure) procedures_.push_back({entry, *schema.find_procedure(entry.name)});
   }
   if (find_entry(kPublicSchemaOid) == nullptr) {
@@ -54,7 +55,9 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
         schemas_.begin(),
         {.oid = kPublicSchemaOid, .kind = kSchema, .name = "public", .comment = "standard public schema"});
   }
-  users_.insert(users_.begin(), {.oid = kAdminOid, .kind = kUser, .name = "admin", .number = static_cast<int64_t>(Role::kAdmin)});
+  users_.insert(
+      users_.begin(),
+      {.oid = kAdminOid, .kind = kUser, .name = "admin", .number = static_cast<int64_t>(Role::kAdmin)});
 
   for (const CatalogEntry& entry : entries_) {
     if (entry.kind == kSequence && entry.parent_oid == 0) add_sequence(schema, entry, nullptr);
@@ -218,7 +221,8 @@ std::string Catalog::get_user_name(int64_t oid) const {
 
 std::vector<CatalogEntry> Catalog::list_entries(ObjectKind kind) const {
   std::vector<CatalogEntry> entries;
-  std::ranges::copy_if(entries_, std::back_inserter(entries), [&](const CatalogEntry& entry) { return entry.kind == kind; });
+  std::ranges::copy_if(entries_, std::back_inserter(entries),
+                       [&](const CatalogEntry& entry) { return entry.kind == kind; });
   return entries;
 }
 

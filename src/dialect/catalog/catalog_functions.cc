@@ -6,6 +6,7 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/definition_text.h"
 #include "dialect/catalog/object_references.h"
+#include "dialect/catalog/privileges.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
@@ -13,7 +14,6 @@
 #include "dialect/signatures/signature.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/types/conversion.h"
-#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -162,7 +162,9 @@ Value list_current_schemas(Context context, Arguments arguments) {
 }
 
 const CatalogEntry& get_user(Context context, const Value& name_or_oid) {
-  static const CatalogEntry kPublic{.oid = kPublicGranteeOid, .number = static_cast<int64_t>(Role::kReadWrite), .properties = {{property::kGrantsOnly, ""}}};
+  static const CatalogEntry kPublic{.oid = kPublicGranteeOid,
+                                    .number = static_cast<int64_t>(Role::kReadWrite),
+                                    .properties = {{property::kGrantsOnly, ""}}};
   for (const CatalogEntry& user : context.catalog.get_users()) {
     if (name_or_oid == Value(user.name) || name_or_oid == Value(user.oid)) return user;
   }
@@ -175,26 +177,30 @@ Grantee get_grantee(Context context, const Value& name_or_oid) {
   return make_grantee(user, Catalog::get_role(user), context.catalog.get_users());
 }
 
-// The arguments are a user unless it is the current one, an object of `type`, `column_count` columns, and a list
-// of privileges, of which any suffices. kText stands for the database.
+// The arguments are a user unless it is the current one, an object of `type`, `column_count` columns, and a
+// list of privileges, of which any suffices. kText stands for the database.
 template <Type type, size_t column_count = 0>
 Value check_privilege(Context context, Arguments arguments) {
   const bool has_user = arguments.size() == 3 + column_count;
   const Grantee grantee = get_grantee(context, has_user ? arguments[0] : Value(std::string(context.user)));
   const int64_t oid = type == kText ? 0 : get_oid(context, arguments[has_user ? 1 : 0], type);
-  const CatalogEntry* object = oid == kPublicSchemaOid ? &context.catalog.get_schemas().front() : context.catalog.find_entry(oid);
+  const CatalogEntry* object =
+      oid == kPublicSchemaOid ? &context.catalog.get_schemas().front() : context.catalog.find_entry(oid);
   if (object == nullptr && oid >= kFirstUserOid) return {};
-  const Privileges privileges = object != nullptr ? get_privileges(*object, grantee) : kSelect | kUsage | kExecute;
+  const Privileges privileges =
+      object != nullptr ? get_privileges(*object, grantee) : kSelect | kUsage | kExecute;
   for (const auto item : absl::StrSplit(get_text_argument(arguments.back()), ',')) {
     const Token name{.text = strip_whitespace({item.data(), item.size()})};
-    if (grantee.role == Role::kAdmin || name.is("CONNECT") || (privileges & parse_privilege(name.text)) != 0) return int64_t{1};
+    if (grantee.role == Role::kAdmin || name.is("CONNECT") || (privileges & parse_privilege(name.text)) != 0)
+      return int64_t{1};
   }
   return int64_t{0};
 }
 
 // pg_has_role. The arguments are a user unless it is the current one, a role, and a kind of membership.
 Value check_membership(Context context, Arguments arguments) {
-  const Grantee grantee = get_grantee(context, arguments.size() == 3 ? arguments[0] : Value(std::string(context.user)));
+  const Grantee grantee =
+      get_grantee(context, arguments.size() == 3 ? arguments[0] : Value(std::string(context.user)));
   const int64_t role_oid = get_user(context, arguments[arguments.size() - 2]).oid;
   return int64_t{grantee.role == Role::kAdmin || std::ranges::count(grantee.oids, role_oid) != 0};
 }
@@ -204,8 +210,10 @@ Value format_default_acl(Context context, Arguments arguments) {
   const std::string& letter = get_text_argument(arguments[0]);
   const int64_t owner_oid = get_integer_argument(arguments[1]);
   if (letter.size() != 1 || !contains_character("rsnfT", letter[0])) return {};
-  constexpr std::array kKinds = {ObjectKind::kTable, ObjectKind::kSequence, ObjectKind::kSchema, ObjectKind::kProcedure, ObjectKind::kEnum};
-  const CatalogEntry object{.kind = kKinds.at(std::string_view("rsnfT").find(letter[0])), .properties = {{property::kOwner, std::to_string(owner_oid)}}};
+  constexpr std::array kKinds = {ObjectKind::kTable, ObjectKind::kSequence, ObjectKind::kSchema,
+                                 ObjectKind::kProcedure, ObjectKind::kEnum};
+  const CatalogEntry object{.kind = kKinds.at(std::string_view("rsnfT").find(letter[0])),
+                            .properties = {{property::kOwner, std::to_string(owner_oid)}}};
   return format_acl(list_grants(object), owner_oid, context.catalog.get_users());
 }
 
@@ -233,7 +241,9 @@ Value return_false(Context /*context*/, Arguments /*arguments*/) {
 }
 
 const std::vector<CatalogFunction>& get_functions() {
-  static const std::vector<std::vector<Type>> kObjectAndPrivilege = {{kOid, kText}, {kText, kText}, {kText, kOid, kText}, {kText, kText, kText}, {kOid, kOid, kText}, {kOid, kText, kText}};
+  static const std::vector<std::vector<Type>> kObjectAndPrivilege = {
+      {kOid, kText},         {kText, kText},      {kText, kOid, kText},
+      {kText, kText, kText}, {kOid, kOid, kText}, {kOid, kText, kText}};
   static const std::vector<CatalogFunction> kFunctions = {
       {"format_type", {{kOid, kInt4}}, kText, format_type},
       {"pg_get_expr", {{kText, kOid}, {kText, kOid, kBoolean}}, kText, get_expression},

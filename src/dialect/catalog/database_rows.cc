@@ -1,12 +1,12 @@
 // The rows of pg_catalog that describe schemas, types, procedures, users and the database.
 #include <fmt/ranges.h>
 
+#include "dialect/catalog/extensions.h"
+#include "dialect/catalog/privileges.h"
 #include "dialect/catalog/type_catalog.h"
+#include "dialect/resolve/scope.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/network_address.h"
-#include "dialect/catalog/extensions.h"
-#include "dialect/resolve/scope.h"
-#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -20,7 +20,10 @@ void add_schemas(const CatalogContext& context, SystemRows& rows) {
   rows.add_row({{"oid", kCatalogSchemaOid}, {"nspname", "pg_catalog"}, {"nspowner", kAdminOid}});
   rows.add_row({{"oid", kInformationSchemaOid}, {"nspname", "information_schema"}, {"nspowner", kAdminOid}});
   for (const CatalogEntry& schema : context.catalog.get_schemas())
-    rows.add_row({{"oid", schema.oid}, {"nspname", schema.name}, {"nspowner", get_owner_oid(schema)}, {"nspacl", format_object_acl(schema, context.catalog.get_users())}});
+    rows.add_row({{"oid", schema.oid},
+                  {"nspname", schema.name},
+                  {"nspowner", get_owner_oid(schema)},
+                  {"nspacl", format_object_acl(schema, context.catalog.get_users())}});
 }
 
 char get_type_category(Type type) {
@@ -105,7 +108,7 @@ void add_procedures(const CatalogContext& context, SystemRows& rows) {
                   {"proname", entry.name},
                   {"pronamespace", kPublicSchemaOid},
                   {"proowner", get_owner_oid(entry)},
-{"proacl", format_object_acl(entry, context.catalog.get_users())},
+                  {"proacl", format_object_acl(entry, context.catalog.get_users())},
                   {"prolang", kSqlLanguageOid},
                   {"procost", Value(100.0)},
                   {"prorows", Value(0.0)},
@@ -184,8 +187,11 @@ void add_default_privileges(const CatalogContext& context, SystemRows& rows) {
     }
     rows.add_row({{"oid", entry.oid},
                   {"defaclrole", kAdminOid},
-                  {"defaclnamespace", entry.name.empty() ? 0 : find_by_name(context.catalog.get_schemas(), entry.name)->oid},
-                  {"defaclobjtype", kind == ObjectKind::kProcedure ? 'f' : kind == ObjectKind::kEnum ? 'T' : static_cast<char>(kind)},
+                  {"defaclnamespace",
+                   entry.name.empty() ? 0 : find_by_name(context.catalog.get_schemas(), entry.name)->oid},
+                  {"defaclobjtype", kind == ObjectKind::kProcedure ? 'f'
+                                    : kind == ObjectKind::kEnum    ? 'T'
+                                                                   : static_cast<char>(kind)},
                   {"defaclacl", format_acl(grants, kAdminOid, context.catalog.get_users())}});
   }
 }
@@ -195,7 +201,8 @@ void add_initial_privileges(const CatalogContext& context, SystemRows& rows) {
   rows.add_row({{"objoid", kPublicSchemaOid},
                 {"classoid", find_system_table("", "pg_namespace")->oid},
                 {"privtype", 'i'},
-                {"initprivs", format_acl(list_grants({kPublicSchemaOid, ObjectKind::kSchema}), kAdminOid, context.catalog.get_users())}});
+                {"initprivs", format_acl(list_grants({kPublicSchemaOid, ObjectKind::kSchema}), kAdminOid,
+                                         context.catalog.get_users())}});
 }
 
 void add_databases(const CatalogContext& context, SystemRows& rows) {
@@ -225,12 +232,22 @@ void add_settings(const CatalogContext& context, SystemRows& rows) {
 }  // namespace
 
 SystemRowSources list_database_row_sources() {
-  return {{"pg_namespace", add_schemas},  {"pg_type", add_types},
-          {"pg_enum", add_enum_labels},   {"pg_collation", add_collations},
-          {"pg_proc", add_procedures},    {"pg_language", add_languages},
-          {"pg_roles", add_roles},        {"pg_user", add_users},
-          {"pg_database", add_databases}, {"pg_tablespace", add_tablespaces},
-          {"pg_settings", add_settings}, {"pg_auth_members", add_memberships}, {"pg_default_acl", add_default_privileges}, {"pg_init_privs", add_initial_privileges}, {"pg_extension", add_extensions}, {"pg_available_extensions", add_available_extensions}};
+  return {{"pg_namespace", add_schemas},
+          {"pg_type", add_types},
+          {"pg_enum", add_enum_labels},
+          {"pg_collation", add_collations},
+          {"pg_proc", add_procedures},
+          {"pg_language", add_languages},
+          {"pg_roles", add_roles},
+          {"pg_user", add_users},
+          {"pg_database", add_databases},
+          {"pg_tablespace", add_tablespaces},
+          {"pg_settings", add_settings},
+          {"pg_auth_members", add_memberships},
+          {"pg_default_acl", add_default_privileges},
+          {"pg_init_privs", add_initial_privileges},
+          {"pg_extension", add_extensions},
+          {"pg_available_extensions", add_available_extensions}};
 }
 
 }  // namespace quorate::sql

@@ -2,10 +2,10 @@
 #include <fmt/format.h>
 
 #include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/types/conversion.h"
-#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -96,7 +96,9 @@ void set_column_type(const CatalogContext& context, DeclaredType type, SystemRow
   constexpr int64_t kMaxCharacterBytes = 4;
   if (type.type == Type::kUnknown) type = {Type::kText};
   const CatalogEnum* user_type = context.catalog.find_enum(get_type_oid(type.type));
-  const CatalogEnum* named_type = is_enum_array_type(type.type) ? context.catalog.find_enum(get_type_oid(get_element_type(type.type))) : user_type;
+  const CatalogEnum* named_type = is_enum_array_type(type.type)
+                                      ? context.catalog.find_enum(get_type_oid(get_element_type(type.type)))
+                                      : user_type;
   rows.set_fields(
       {{"data_type", user_type != nullptr                            ? "USER-DEFINED"
                      : get_element_type(type.type) != Type::kUnknown ? "ARRAY"
@@ -116,7 +118,8 @@ void set_column_type(const CatalogContext& context, DeclaredType type, SystemRow
 
 void set_identity(const CatalogContext& context, const CatalogColumn& column, SystemRows& rows) {
   const CatalogEntry* sequence = context.catalog.find_entry(column.sequence_oid);
-  const SequenceOptions options = sequence != nullptr ? get_sequence_options(*sequence) : SequenceOptions{column.type.type};
+  const SequenceOptions options =
+      sequence != nullptr ? get_sequence_options(*sequence) : SequenceOptions{column.type.type};
   rows.set_fields({{"identity_generation", column.identity == 'a' ? "ALWAYS" : "BY DEFAULT"},
                    {"identity_start", std::to_string(options.start)},
                    {"identity_increment", std::to_string(options.increment)},
@@ -226,7 +229,10 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
                   {"sequence_name", sequence.name.name},
                   {"data_type", format_type_name({options.type})},
                   {"start_value", std::to_string(options.start)},
-                  {"minimum_value", std::to_string(options.get_minimum())}, {"maximum_value", std::to_string(options.get_maximum())}, {"increment", std::to_string(options.increment)}, {"cycle_option", format_flag(options.is_cyclic)}});
+                  {"minimum_value", std::to_string(options.get_minimum())},
+                  {"maximum_value", std::to_string(options.get_maximum())},
+                  {"increment", std::to_string(options.increment)},
+                  {"cycle_option", format_flag(options.is_cyclic)}});
     set_number_precision({options.type}, rows);
   }
 }
@@ -236,8 +242,8 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
 SystemRowSources list_information_schema_row_sources() {
   return {{"information_schema.schemata", add_schemata},
           {"information_schema.tables", add_tables},
-{"information_schema.table_privileges", add_table_privileges},
-{"information_schema.role_table_grants", add_table_privileges},
+          {"information_schema.table_privileges", add_table_privileges},
+          {"information_schema.role_table_grants", add_table_privileges},
           {"information_schema.views", add_views},
           {"information_schema.columns", add_columns},
           {"information_schema.table_constraints", add_table_constraints},

@@ -56,7 +56,8 @@ std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName
     }
   }
   for (const CatalogEnum& type : catalog.get_enums()) {
-    if (equals_ignoring_case(type.entry.name, get_stored_name(name))) return type.entry.oid + (text.ends_with(']') ? kEnumArrayOffset : 0);
+    if (equals_ignoring_case(type.entry.name, get_stored_name(name)))
+      return type.entry.oid + (text.ends_with(']') ? kEnumArrayOffset : 0);
   }
   return std::nullopt;
 }

@@ -22,13 +22,15 @@ std::string make_key(std::string_view prefix, int64_t oid) {
 std::map<int64_t, Privileges> read_properties(const CatalogEntry& entry, std::string_view prefix) {
   std::map<int64_t, Privileges> values;
   for (const auto& [key, value] : entry.properties) {
-    if (int64_t oid = 0; key.starts_with(prefix) && parse_number(std::string_view(key).substr(prefix.size()), oid))
+    if (int64_t oid = 0;
+        key.starts_with(prefix) && parse_number(std::string_view(key).substr(prefix.size()), oid))
       parse_number(value, values[oid]);
   }
   return values;
 }
 
-void change_property(CatalogEntry& entry, std::string_view prefix, int64_t oid, Privileges added, Privileges removed) {
+void change_property(CatalogEntry& entry, std::string_view prefix, int64_t oid, Privileges added,
+                     Privileges removed) {
   const Privileges privileges = (read_properties(entry, prefix)[oid] | added) & ~removed;
   entry.properties.erase(make_key(prefix, oid));
   if (privileges != 0) entry.properties[make_key(prefix, oid)] = std::to_string(privileges);
@@ -43,7 +45,8 @@ Privileges get_public_defaults(const CatalogEntry& object) {
 std::string format_acl_name(std::span<const CatalogEntry> users, int64_t oid) {
   const auto user = std::ranges::find(users, oid, &CatalogEntry::oid);
   if (user == users.end()) return "";
-  const bool is_plain = std::ranges::all_of(user->name, [](char character) { return absl::ascii_isalnum(character) || character == '_'; });
+  const bool is_plain = std::ranges::all_of(
+      user->name, [](char character) { return absl::ascii_isalnum(character) || character == '_'; });
   return is_plain ? user->name : quote_identifier(user->name);
 }
 
@@ -62,7 +65,8 @@ Grantee make_grantee(const CatalogEntry& user, Role role, std::span<const Catalo
 }
 
 Privileges parse_privilege(std::string_view name) {
-  const auto* found = std::ranges::find_if(kPrivilegeNames, [&](std::string_view other) { return equals_ignoring_case(name, other); });
+  const auto* found = std::ranges::find_if(
+      kPrivilegeNames, [&](std::string_view other) { return equals_ignoring_case(name, other); });
   return found != kPrivilegeNames.end() ? 1U << (found - kPrivilegeNames.begin()) : 0;
 }
 
@@ -88,11 +92,13 @@ Privileges get_privileges(const CatalogEntry& object, const Grantee& grantee) {
   std::map<int64_t, Privileges> grants = list_grants(object);
   Privileges privileges = grants[kPublicGranteeOid];
   for (const int64_t oid : grantee.oids) privileges |= grants[oid];
-  if (!grantee.has_grants_only) privileges |= all & ~read_properties(object, kRevocationPrefix)[grantee.oids.front()];
+  if (!grantee.has_grants_only)
+    privileges |= all & ~read_properties(object, kRevocationPrefix)[grantee.oids.front()];
   // Only the role admin changes the schema, and read_only never writes.
   privileges &= ~Privileges{kReferences | kCreateTrigger | kCreate};
   if (grantee.role == Role::kReadWrite) return privileges;
-  return privileges & (object.kind == ObjectKind::kSequence ? Privileges{kSelect} : kSelect | kExecute | kUsage);
+  return privileges &
+         (object.kind == ObjectKind::kSequence ? Privileges{kSelect} : kSelect | kExecute | kUsage);
 }
 
 int64_t get_owner_oid(const CatalogEntry& object) {
@@ -105,7 +111,8 @@ void grant_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges priv
   change_property(object, kRevocationPrefix, grantee_oid, 0, privileges);
 }
 
-void revoke_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges privileges, bool overrides_role) {
+void revoke_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges privileges,
+                       bool overrides_role) {
   change_property(object, kGrantPrefix, grantee_oid, 0, privileges);
   if (overrides_role || grantee_oid == kPublicGranteeOid || grantee_oid == get_owner_oid(object))
     change_property(object, kRevocationPrefix, grantee_oid, privileges, 0);
@@ -114,7 +121,8 @@ void revoke_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges pri
 void copy_privileges(const CatalogEntry& defaults, CatalogEntry& object) {
   for (const auto& [oid, privileges] : read_properties(defaults, kRevocationPrefix))
     revoke_privileges(object, oid, privileges, /*overrides_role=*/true);
-  for (const auto& [oid, privileges] : read_properties(defaults, kGrantPrefix)) grant_privileges(object, oid, privileges);
+  for (const auto& [oid, privileges] : read_properties(defaults, kGrantPrefix))
+    grant_privileges(object, oid, privileges);
 }
 
 void set_membership(CatalogEntry& member, int64_t role_oid, bool is_member) {
@@ -144,21 +152,24 @@ std::map<int64_t, Privileges> list_grants(const CatalogEntry& object) {
   return grants;
 }
 
-std::string format_acl(const std::map<int64_t, Privileges>& grants, int64_t owner_oid, std::span<const CatalogEntry> users) {
+std::string format_acl(const std::map<int64_t, Privileges>& grants, int64_t owner_oid,
+                       std::span<const CatalogEntry> users) {
   std::vector<Value> items;
   for (const auto& [oid, privileges] : grants) {
     std::string letters;
     for (size_t bit = 0; bit < kPrivilegeLetters.size(); ++bit) {
       if ((privileges >> bit & 1) != 0) letters += kPrivilegeLetters[bit];
     }
-    items.emplace(oid == owner_oid ? items.begin() : items.end(),
-                  fmt::format("{}={}/{}", format_acl_name(users, oid), letters, format_acl_name(users, owner_oid)));
+    items.emplace(
+        oid == owner_oid ? items.begin() : items.end(),
+        fmt::format("{}={}/{}", format_acl_name(users, oid), letters, format_acl_name(users, owner_oid)));
   }
   return format_array(items, Type::kText);
 }
 
 Value format_object_acl(const CatalogEntry& object, std::span<const CatalogEntry> users) {
-  if (read_properties(object, kGrantPrefix).empty() && read_properties(object, kRevocationPrefix).empty()) return {};
+  if (read_properties(object, kGrantPrefix).empty() && read_properties(object, kRevocationPrefix).empty())
+    return {};
   return format_acl(list_grants(object), get_owner_oid(object), users);
 }
 

@@ -16,8 +16,9 @@ namespace quorate::sql {
 
 inline constexpr int64_t kPublicGranteeOid = 0;
 // By the bits of Privilege.
-inline constexpr auto kPrivilegeNames = std::to_array<std::string_view>(
-    {"INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER", "EXECUTE", "USAGE", "CREATE"});
+inline constexpr auto kPrivilegeNames =
+    std::to_array<std::string_view>({"INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES",
+                                     "TRIGGER", "EXECUTE", "USAGE", "CREATE"});
 
 namespace property {
 // Of a user: it has only what is granted, and nothing from its Role, which is read_write.
@@ -59,7 +60,8 @@ bool remove_user_references(CatalogEntry& entry, int64_t user_oid);
 // By the grantee's OID: those of the owner, of PUBLIC and of each GRANT, but none that come from a Role.
 std::map<int64_t, Privileges> list_grants(const CatalogEntry& object);
 // The stored form of a text array like PostgreSQL's aclitem[].
-std::string format_acl(const std::map<int64_t, Privileges>& grants, int64_t owner_oid, std::span<const CatalogEntry> users);
+std::string format_acl(const std::map<int64_t, Privileges>& grants, int64_t owner_oid,
+                       std::span<const CatalogEntry> users);
 // Likewise for the object's column in the catalog, which is NULL unless GRANT or REVOKE has changed it.
 Value format_object_acl(const CatalogEntry& object, std::span<const CatalogEntry> users);
 

@@ -2,13 +2,13 @@
 #include <fmt/ranges.h>
 
 #include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
-#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -50,7 +50,7 @@ void add_classes(const CatalogContext& context, SystemRows& rows) {
                   {"relname", relation.name.name},
                   {"relnamespace", relation.schema_oid},
                   {"relowner", get_owner_oid(kind == kIndex ? relation.table->entry : relation.entry)},
-{"relacl", format_object_acl(relation.entry, context.catalog.get_users())},
+                  {"relacl", format_object_acl(relation.entry, context.catalog.get_users())},
                   {"relam", kind == kIndex   ? kBtreeOid
                             : kind == kTable ? kHeapOid
                                              : 0},
@@ -239,8 +239,11 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
     rows.add_row({{"seqrelid", sequence.entry.oid},
                   {"seqtypid", get_type_oid(options.type)},
                   {"seqstart", options.start},
-                  {"seqincrement", options.increment}, {"seqmax", options.get_maximum()}, {"seqmin", options.get_minimum()}, {"seqcycle", options.is_cyclic},
-{"seqcache", 1}});
+                  {"seqincrement", options.increment},
+                  {"seqmax", options.get_maximum()},
+                  {"seqmin", options.get_minimum()},
+                  {"seqcycle", options.is_cyclic},
+                  {"seqcache", 1}});
   }
 }
 
@@ -375,8 +378,11 @@ void add_sequence_summary(const CatalogContext& /*context*/, const CatalogRelati
                 {"sequenceowner", "admin"},
                 {"data_type", get_type_oid(options.type)},
                 {"start_value", options.start},
-                {"min_value", options.get_minimum()}, {"max_value", options.get_maximum()}, {"increment_by", options.increment}, {"cycle", options.is_cyclic},
-{"cache_size", 1},
+                {"min_value", options.get_minimum()},
+                {"max_value", options.get_maximum()},
+                {"increment_by", options.increment},
+                {"cycle", options.is_cyclic},
+                {"cache_size", 1},
                 {"last_value", Value()}});
 }
 

@@ -51,7 +51,8 @@ void set_sequence_options(CatalogEntry& sequence, const SequenceOptions& options
   };
   sequence.properties[property::kSequenceType] = format_type_name({options.type});
   set_integer(property::kSequenceStart, options.start);
-  set_integer(property::kSequenceIncrement, options.increment != 1 ? std::optional(options.increment) : std::nullopt);
+  set_integer(property::kSequenceIncrement,
+              options.increment != 1 ? std::optional(options.increment) : std::nullopt);
   set_integer(property::kSequenceMinimum, options.declared_minimum);
   set_integer(property::kSequenceMaximum, options.declared_maximum);
   set_integer(property::kSequenceCycle, options.is_cyclic ? std::optional(1) : std::nullopt);

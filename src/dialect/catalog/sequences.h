@@ -17,7 +17,8 @@ struct SequenceOptions {
   int64_t get_minimum() const;
   int64_t get_maximum() const;
   bool is_in_range(__int128 value) const { return value >= get_minimum() && value <= get_maximum(); }
-  // The value that lies `step_count` increments after `offset`. Returns nothing if the sequence ends before it.
+  // The value that lies `step_count` increments after `offset`. Returns nothing if the sequence ends before
+  // it.
   std::optional<int64_t> advance_value(int64_t offset, int64_t step_count) const;
 };
 

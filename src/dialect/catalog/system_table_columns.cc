@@ -8,7 +8,7 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kTablePrivilegeColumns =
- "grantor grantee table_catalog table_schema table_name privilege_type is_grantable with_hierarchy";
+    "grantor grantee table_catalog table_schema table_name privilege_type is_grantable with_hierarchy";
 
 constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_am", 2601, "oid:oid amname amhandler:regproc amtype:char"},

@@ -51,8 +51,9 @@ Value compute_hmac(Arguments arguments) {
   const std::string& key = get_bytes_argument(arguments[1]);
   const EVP_MD* algorithm = get_algorithm_argument(arguments[2]);
   std::string digest(EVP_MD_get_size(algorithm), '\0');
-  if (HMAC(algorithm, key.data(), static_cast<int>(key.size()), reinterpret_cast<const unsigned char*>(bytes.data()),
-           bytes.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) == nullptr)
+  if (HMAC(algorithm, key.data(), static_cast<int>(key.size()),
+           reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+           reinterpret_cast<unsigned char*>(digest.data()), nullptr) == nullptr)
     throw std::bad_alloc();
   return Blob{std::move(digest)};
 }

@@ -129,12 +129,13 @@ std::span<const ScalarFunction> get_scalar_functions() {
   static const auto kAllFunctions = [] {
     std::vector<ScalarFunction> functions(kScalarFunctions.begin(), kScalarFunctions.end());
     for (const auto part :
-         {get_integer_functions(), get_network_functions(), get_float_functions(), get_numeric_functions(), get_text_functions(),
-          get_json_functions(), get_datetime_functions(), get_key_cast_functions(), get_array_functions(),
-          get_record_functions(), get_packing_functions(), get_string_functions(), get_binary_functions(),
-          get_regexp_functions(), get_math_functions(), get_time_format_functions(),
-          get_number_format_functions(), get_interval_functions(), get_json_constructors(),
-          get_jsonb_functions()})
+         {get_integer_functions(),     get_network_functions(),       get_float_functions(),
+          get_numeric_functions(),     get_text_functions(),          get_json_functions(),
+          get_datetime_functions(),    get_key_cast_functions(),      get_array_functions(),
+          get_record_functions(),      get_packing_functions(),       get_string_functions(),
+          get_binary_functions(),      get_regexp_functions(),        get_math_functions(),
+          get_time_format_functions(), get_number_format_functions(), get_interval_functions(),
+          get_json_constructors(),     get_jsonb_functions()})
       functions.insert(functions.end(), part.begin(), part.end());
     return functions;
   }();

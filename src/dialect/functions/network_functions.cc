@@ -33,7 +33,9 @@ Value get_broadcast_address(Arguments arguments) {
 template <bool is_host_mask>
 Value get_mask(Arguments arguments) {
   const NetworkAddress address = get_address_argument(arguments[0]);
-  return address.fill_host_bits(0, !is_host_mask).fill_host_bits(address.prefix_length, is_host_mask).format_host();
+  return address.fill_host_bits(0, !is_host_mask)
+      .fill_host_bits(address.prefix_length, is_host_mask)
+      .format_host();
 }
 
 template <Type type>

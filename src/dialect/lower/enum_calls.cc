@@ -15,13 +15,13 @@ void lower_enum_call(const Expression& call, const std::string& name, Schema& sc
     literals_by_position[position] = quote_literal(label);
   std::vector<std::string> literals;
   for (auto& [position, literal] : literals_by_position) literals.push_back(std::move(literal));
-  if (is_stored || cursor.get_token(0).is_any({"CREATE", "ALTER"}) || call.operands.size() != 1 || literals.empty() ||
-      !Token{.text = name}.is_any({"enum_first", "enum_last", "enum_range"}))
+  if (is_stored || cursor.get_token(0).is_any({"CREATE", "ALTER"}) || call.operands.size() != 1 ||
+      literals.empty() || !Token{.text = name}.is_any({"enum_first", "enum_last", "enum_range"}))
     cursor.throw_unsupported(call.token_index, "this call of " + name);
   const std::string type_name = format_written_type(schema, type);
-  const std::string value = name == "enum_range"
-                                ? fmt::format("ARRAY[{}]::{}[]", fmt::join(literals, ", "), type_name)
-                                : (name == "enum_first" ? literals.front() : literals.back()) + "::" + type_name;
+  const std::string value =
+      name == "enum_range" ? fmt::format("ARRAY[{}]::{}[]", fmt::join(literals, ", "), type_name)
+                           : (name == "enum_first" ? literals.front() : literals.back()) + "::" + type_name;
   restart_translation(cursor, {{call.range, fmt::format("(SELECT {} AS {})", value, name)}});
 }
 

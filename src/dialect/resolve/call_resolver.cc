@@ -2,9 +2,9 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
-#include "dialect/lower/enum_calls.h"
 #include "dialect/functions/collations.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/enum_calls.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
@@ -116,13 +116,16 @@ void add_width_checks(const Expression& call, std::string_view name, const Signa
 }
 
 // Only a collation knows the order of an enum's labels, and these functions compare values themselves.
-void check_enum_order_unused(const Expression& call, const std::string& name, Type array_type, const TokenCursor& cursor) {
+void check_enum_order_unused(const Expression& call, const std::string& name, Type array_type,
+                             const TokenCursor& cursor) {
   const Token function{.text = name};
   if (function.is_any({"greatest", "least"})
           ? is_enum_type(call.get_type()) || is_enum_array_type(call.get_type())
           : is_enum_array_type(array_type) &&
-                (name == "?compare" ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
-                                    : function.is_any({"array_sort", "width_bucket", "?extremes", "?mode", "?percentile_disc"})))
+                (name == "?compare"
+                     ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
+                     : function.is_any(
+                           {"array_sort", "width_bucket", "?extremes", "?mode", "?percentile_disc"})))
     cursor.throw_unsupported(call.token_index, "this use of the order of an enum", "Use CASE or ORDER BY.");
 }
 
@@ -398,7 +401,8 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
     call.type = operand.type;
     call.type.is_not_null = false;
     rewrite_call(call, "({0})", rewriter_);
-  } else if (name.starts_with("enum_") && !call.operands.empty() && is_enum_type(call.operands.back().get_type())) {
+  } else if (name.starts_with("enum_") && !call.operands.empty() &&
+             is_enum_type(call.operands.back().get_type())) {
     lower_enum_call(call, name, context_.schema, is_stored_, cursor_);
   } else if (name == "grouping" && !call.operands.empty() && call.operands.size() < 32) {
     // lower_grouping_sets replaces the call unless GROUP BY is a plain list.

@@ -15,7 +15,8 @@ bool Coercer::convert_catalog_value(Expression& expression, Type target) {
       cast_to(expression, {Type::kTextArray});
   }
   const auto is_catalog_type = [](Type type) { return is_enum_type(type) || is_object_name_type(type); };
-  if (!is_catalog_type(target) && !is_catalog_type(expression.get_type()) && !is_enum_array_type(target)) return false;
+  if (!is_catalog_type(target) && !is_catalog_type(expression.get_type()) && !is_enum_array_type(target))
+    return false;
   if (expression.is_flexible && !expression.constant) infer_parameter(expression, {target});
   const Type source = expression.get_type();
   const auto call_function = [&](std::string_view name, Type name_type, Type result) {
@@ -23,9 +24,8 @@ bool Coercer::convert_catalog_value(Expression& expression, Type target) {
                fmt::format(", {})", get_type_oid(name_type)), {{result}});
   };
   // A parameter is bound as the client's text, whatever its type.
-  const bool is_unchecked =
-      expression.parameter_number != 0 || expression.type.is_untyped() || is_text_type(source) ||
- (is_enum_array_type(target) && source != target);
+  const bool is_unchecked = expression.parameter_number != 0 || expression.type.is_untyped() ||
+                            is_text_type(source) || (is_enum_array_type(target) && source != target);
 
   if (is_object_name_type(source)) {
     if (is_unchecked) call_function("name_to_oid", source, source);

@@ -208,9 +208,11 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
     const SequenceOptions& options = sequence->options;
     rewriter_.replace_range(
         table.name_range,
-        fmt::format("(SELECT iif(is_called, value, value + {}) AS last_value, 0 AS log_cnt, is_called FROM (SELECT "
-                    "value, value BETWEEN {} AND {} AS is_called FROM (SELECT quorate_last_value({}) AS value)))",
-                    options.increment, options.get_minimum(), options.get_maximum(), quote_literal(sequence->counter)));
+        fmt::format(
+            "(SELECT iif(is_called, value, value + {}) AS last_value, 0 AS log_cnt, is_called FROM (SELECT "
+            "value, value BETWEEN {} AND {} AS is_called FROM (SELECT quorate_last_value({}) AS value)))",
+            options.increment, options.get_minimum(), options.get_maximum(),
+            quote_literal(sequence->counter)));
     return get_columns(
         {.columns = {
              {"last_value", {Type::kInt8}}, {"log_cnt", {Type::kInt8}}, {"is_called", {Type::kBoolean}}}});

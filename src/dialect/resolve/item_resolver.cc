@@ -163,7 +163,8 @@ std::string Resolver::get_column_name(const Expression& expression, const Scope&
   const ExpressionKind kind = inner.kind;
   if (kind == ExpressionKind::kFunction && Token{.text = get_name(inner)}.is_any({"?subscript", "?slice"}))
     return get_column_name(inner.operands.front(), scope);
-  if (const EnumType* type = kind == ExpressionKind::kCast && (is_enum_type(expression.get_type()) || is_enum_array_type(expression.get_type()))
+  if (const EnumType* type = kind == ExpressionKind::kCast && (is_enum_type(expression.get_type()) ||
+                                                               is_enum_array_type(expression.get_type()))
                                  ? context_.schema.find_enum(expression.get_type())
                                  : nullptr)
     return split_stored_name(context_.schema, type->name).name;

@@ -386,7 +386,7 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
   } else if (column.type.type == Type::kUnknown || is_enum_type(column.type.type) ||
- is_enum_array_type(column.type.type) || is_network_type(column.type.type) ||
+             is_enum_array_type(column.type.type) || is_network_type(column.type.type) ||
              first_word.is_any({"CITEXT", "INTERVAL", "MONEY"}) ||
              cursor_.get_token(range.end - 1).is_any({"ARRAY", "]"})) {
     cursor_.throw_unsupported(

@@ -515,7 +515,8 @@ void Coercer::align_numeric_forms(Values operands) {
 void Coercer::make_comparable(Expression& expression) {
   const bool is_enum_array = is_enum_array_type(expression.get_type());
   if (!is_enum_array) make_equatable(expression);
-  if (!(is_enum_array || is_enum_type(expression.get_type())) || std::exchange(expression.is_collated, true)) return;
+  if (!(is_enum_array || is_enum_type(expression.get_type())) || std::exchange(expression.is_collated, true))
+    return;
   schema_.find_enum(expression.get_type());  // Registers the collation.
   rewriter_.wrap_range(expression.range, "", " COLLATE " + format_enum_name(expression.get_type()));
 }

@@ -10,22 +10,26 @@ bool may_read_target(const Write& write, const Table& table, const TokenCursor& 
     for (uint32_t index = expression.range.begin; index < expression.range.end; ++index) {
       if (!cursor.get_token(index).is_identifier()) continue;
       const std::string name = unquote_token(cursor.get_token(index));
-      if (Token{.text = name}.is_any({"rowid", "_rowid_", "oid", "old", "new", "excluded", write.target.get_visible_name(), table.name}) ||
+      if (Token{.text = name}.is_any({"rowid", "_rowid_", "oid", "old", "new", "excluded",
+                                      write.target.get_visible_name(), table.name}) ||
           find_by_name(table.columns, name) != nullptr)
         return true;
     }
     return false;
   };
   const QueryBlock& block = write.block;
-  return !block.tables.empty() || !block.terms.empty() || !block.ordering_terms.empty() || !write.constraint_targets.empty() ||
-         std::ranges::any_of(block.conditions, names_target) ||
+  return !block.tables.empty() || !block.terms.empty() || !block.ordering_terms.empty() ||
+         !write.constraint_targets.empty() || std::ranges::any_of(block.conditions, names_target) ||
          std::ranges::any_of(write.assignments, names_target, &Assignment::value) ||
-         std::ranges::any_of(block.items, [&](const ResultItem& item) { return !item.expression || names_target(*item.expression); });
+         std::ranges::any_of(block.items, [&](const ResultItem& item) {
+           return !item.expression || names_target(*item.expression);
+         });
 }
 
 }  // namespace
 
-void add_write_accesses(const Write& write, const Table& table, const TokenCursor& cursor, std::vector<RelationAccess>& accesses) {
+void add_write_accesses(const Write& write, const Table& table, const TokenCursor& cursor,
+                        std::vector<RelationAccess>& accesses) {
   const bool inserts = write.source != nullptr || write.has_default_values;
   bool replaces = false;
   const bool updates = !write.assignments.empty();

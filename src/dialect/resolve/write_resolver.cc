@@ -8,10 +8,10 @@
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/resolve/write_accesses.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/types/call_argument.h"
 #include "dialect/types/conversion.h"
-#include "dialect/resolve/write_accesses.h"
 
 namespace quorate::sql {
 namespace {

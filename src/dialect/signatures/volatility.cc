@@ -10,8 +10,8 @@ Volatility get_function_volatility(std::string_view name) {
                     "pg_terminate_backend"}))
     return Volatility::kEffect;
   if (name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_")) return Volatility::kValue;
-  return token.is_any({"random", "quorate_random", "randomblob", "gen_random_uuid", "uuid_generate_v4", "gen_random_bytes", "quorate_gen_random_bytes", "nextval",
-                       "quorate_nextval", "fail"})
+  return token.is_any({"random", "quorate_random", "randomblob", "gen_random_uuid", "uuid_generate_v4",
+                       "gen_random_bytes", "quorate_gen_random_bytes", "nextval", "quorate_nextval", "fail"})
              ? Volatility::kValue
              : Volatility::kNone;
 }

@@ -93,7 +93,7 @@ struct UserDetails {
   bool if_exists = false;
   std::optional<std::string> password;
   std::optional<Role> role;
-  bool has_grants_only = false;  // ROLE none. `role` is then kReadWrite.
+  bool has_grants_only = false;   // ROLE none. `role` is then kReadWrite.
   bool loses_admin_role = false;  // NOSUPERUSER.
   std::optional<bool> can_login;
 };

@@ -11,15 +11,16 @@ namespace {
 
 // Does not quote the token as other syntax errors do, because it may be a password.
 [[noreturn]] void throw_option_error(const TokenCursor& cursor) {
-  cursor.throw_error(
-      cursor.get_index(), sqlstate::kSyntaxError, "syntax error in the options of a user",
-      "The options are PASSWORD 'text', [NO]LOGIN, [NO]SUPERUSER, and ROLE none, read_only, read_write or admin.");
+  cursor.throw_error(cursor.get_index(), sqlstate::kSyntaxError, "syntax error in the options of a user",
+                     "The options are PASSWORD 'text', [NO]LOGIN, [NO]SUPERUSER, and ROLE none, read_only, "
+                     "read_write or admin.");
 }
 
 Role read_role(TokenCursor& cursor) {
   std::string name = to_lower(unquote_token(cursor.peek_token()));
   std::erase_if(name, [](char character) { return character == '-' || character == '_'; });
-  if (name != "none" && name != "readonly" && name != "readwrite" && name != "admin") throw_option_error(cursor);
+  if (name != "none" && name != "readonly" && name != "readwrite" && name != "admin")
+    throw_option_error(cursor);
   cursor.read_token();
   if (name == "admin") return Role::kAdmin;
   return name == "readonly" ? Role::kReadOnly : Role::kReadWrite;
@@ -29,7 +30,9 @@ void read_user_options(TokenCursor& cursor, UserDetails& user) {
   cursor.accept_token("WITH");
   while (!cursor.is_at_end()) {
     // These change nothing: only the role admin creates anything, and a member always inherits.
-    if (cursor.accept_any({"ENCRYPTED", "INHERIT", "CREATEDB", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"})) continue;
+    if (cursor.accept_any({"ENCRYPTED", "INHERIT", "CREATEDB", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION",
+                           "NOBYPASSRLS"}))
+      continue;
     if (cursor.peek_token().is_any({"LOGIN", "NOLOGIN"})) {
       user.can_login = cursor.read_token().is("LOGIN");
     } else if (cursor.accept_token("NOSUPERUSER")) {

@@ -19,9 +19,9 @@
 #include "dialect/types/decimal.h"
 #include "dialect/types/json_reader.h"
 #include "dialect/types/jsonb.h"
+#include "dialect/types/network_address.h"
 #include "dialect/types/record.h"
 #include "dialect/types/wire_format.h"
-#include "dialect/types/network_address.h"
 
 namespace quorate::sql {
 namespace {

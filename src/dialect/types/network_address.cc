@@ -95,11 +95,11 @@ int compare_network_addresses(std::string_view left_text, std::string_view right
   const std::optional<NetworkAddress> left = try_parse_network_address(left_text);
   const std::optional<NetworkAddress> right = try_parse_network_address(right_text);
   if (!left || !right) return left ? -1 : right ? 1 : left_text.compare(right_text);
-  const auto get_key = [common_length = std::min(left->prefix_length, right->prefix_length)](
-                           const NetworkAddress& address) {
-    return std::tuple(address.bit_count, address.fill_host_bits(common_length, false).bytes,
-                      address.prefix_length, address.bytes);
-  };
+  const auto get_key =
+      [common_length = std::min(left->prefix_length, right->prefix_length)](const NetworkAddress& address) {
+        return std::tuple(address.bit_count, address.fill_host_bits(common_length, false).bytes,
+                          address.prefix_length, address.bytes);
+      };
   const auto order = get_key(*left) <=> get_key(*right);
   return std::is_eq(order) ? 0 : std::is_lt(order) ? -1 : 1;
 }

@@ -23,8 +23,8 @@
 #include "dialect/types/decimal.h"
 #include "dialect/types/interval.h"
 #include "dialect/types/interval_style.h"
-#include "dialect/types/record.h"
 #include "dialect/types/network_address.h"
+#include "dialect/types/record.h"
 
 namespace quorate::sql {
 namespace {
@@ -254,8 +254,8 @@ std::string read_network_address(BinaryReader& reader) {
   NetworkAddress address{family == kIpv4Family ? 32 : 128, reader.read_integer<uint8_t>()};
   reader.read_bytes(1);  // Whether it is a cidr. PostgreSQL ignores it too.
   const auto byte_count = reader.read_integer<uint8_t>();
-  reader.check_format((family == kIpv4Family || family == kIpv6Family) && byte_count == address.bit_count / 8 &&
-                      address.prefix_length <= address.bit_count);
+  reader.check_format((family == kIpv4Family || family == kIpv6Family) &&
+                      byte_count == address.bit_count / 8 && address.prefix_length <= address.bit_count);
   std::ranges::copy(reader.read_bytes(byte_count), address.bytes.begin());
   return address.format_with_prefix();
 }

@@ -109,8 +109,9 @@ class Login : public std::enable_shared_from_this<Login> {
                       max_session_count));
     }
     const node::ConnectionId connection_id = ++resources_.last_connection_id;
-    ClientIdentity identity{connection_id, make_cancel_key(connection_id), startup.user,
-                            Settings(startup.user, startup.settings), std::move(account), !is_own_database};
+    ClientIdentity identity{connection_id,      make_cancel_key(connection_id),
+                            startup.user,       Settings(startup.user, startup.settings),
+                            std::move(account), !is_own_database};
     co_await send_output();
     resources_.on_login({{tcp_socket_.release(), "release"},
                          std::move(socket_),

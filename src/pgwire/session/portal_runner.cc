@@ -41,13 +41,15 @@ bool may_change_cursor_rows(StatementKind kind) {
 }
 
 // See kMaintenanceDatabase.
-void restrict_to_maintenance(const sql::ParsedStatement& parsed, const std::string& database_name, sql::Statement& statement) {
+void restrict_to_maintenance(const sql::ParsedStatement& parsed, const std::string& database_name,
+                             sql::Statement& statement) {
   if (parsed.verb.ends_with(" DATABASE") || parsed.verb.ends_with(" ROLE")) return;
   statement.is_read_only.value = true;
   if (parsed.kind == StatementKind::kRead) return;
-  throw SqlException(Error{.sqlstate = sqlstate::kReadOnlySqlTransaction,
-                           .message = fmt::format("cannot execute {} in the database {}", parsed.verb, kMaintenanceDatabase),
-                           .hint = fmt::format(R"(Connect to the database "{}".)", database_name)});
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kReadOnlySqlTransaction,
+            .message = fmt::format("cannot execute {} in the database {}", parsed.verb, kMaintenanceDatabase),
+            .hint = fmt::format(R"(Connect to the database "{}".)", database_name)});
 }
 
 }  // namespace
@@ -166,7 +168,8 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
   // A query may write through a view.
   statement.is_read_only.value =
       context_.settings.get_values().is_read_only() || !context_.account.is_confirmed;
-  if (context_.is_in_maintenance_database) [[unlikely]] restrict_to_maintenance(prepared.parsed, context_.resources.database_name, statement);
+  if (context_.is_in_maintenance_database) [[unlikely]]
+    restrict_to_maintenance(prepared.parsed, context_.resources.database_name, statement);
   portal.estimated_bytes = 0;
   // Drop the parameters that the client declared and the text does not use.
   const size_t parameter_count = prepared.parsed.parameter_count;

@@ -75,7 +75,9 @@ std::optional<std::vector<SourceReference>> list_references(const TokenCursor& c
     references.push_back({{has_schema ? index - 2 : index, index + 1},
                           has_alias,
                           has_alias && cursor.get_token(index + (next.is("AS") ? 3 : 2)).is("("),
-                          index + (next.is("AS") ? 2 : has_alias ? 1 : 0)});
+                          index + (next.is("AS") ? 2
+                                   : has_alias   ? 1
+                                                 : 0)});
   }
   return references;
 }
@@ -96,8 +98,8 @@ void replace_view_references(TransactionContext& context, const std::string& tab
     for (const SourceReference& reference : references.value_or(std::vector<SourceReference>())) {
       is_opaque |= reference.has_column_list && !keeps_positions;
       if (!replacement.empty())
-        edits.push_back(
-            {reference.range, replacement + (reference.has_alias ? "" : " AS " + format_identifier(name.name))});
+        edits.push_back({reference.range,
+                         replacement + (reference.has_alias ? "" : " AS " + format_identifier(name.name))});
     }
     view.source = is_opaque ? "" : apply_text_edits(cursor, edits);
     context.schema.get_store().update_entry(view);
@@ -210,7 +212,8 @@ void follow_column_change(TransactionContext& context, const CatalogEntry& table
     if (view.type != "view" || (new_name.empty() && !is_added)) continue;
     const std::string source = context.schema.get_store().find_entry({kView}, view.name).value().source;
     if (reads_all_columns(source) || has_name(source, column) || has_name(source, new_name))
-      throw_dependent_error(fmt::format(R"(change column "{}" in the whole row of "{}")", column, table.name), view.type, view.name);
+      throw_dependent_error(fmt::format(R"(change column "{}" in the whole row of "{}")", column, table.name),
+                            view.type, view.name);
   }
   // A subquery presents the table with the columns and the names that the view knows.
   replace_view_references(

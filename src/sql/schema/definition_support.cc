@@ -40,7 +40,9 @@ CatalogEntry get_named_entry(TransactionContext& context, ObjectKind kind, const
     return std::move(*entry);
   // It is stored only once it has a comment or a privilege.
   if (kind == kSchema && name == kPublicSchema) return {kPublicSchemaOid, kSchema, 0, name};
-  throw SqlException(kind == kSchema ? sqlstate::kInvalidSchemaName : kind == kFunction || kind == kProcedure ? sqlstate::kUndefinedFunction : sqlstate::kUndefinedObject,
+  throw SqlException(kind == kSchema                           ? sqlstate::kInvalidSchemaName
+                     : kind == kFunction || kind == kProcedure ? sqlstate::kUndefinedFunction
+                                                               : sqlstate::kUndefinedObject,
                      fmt::format("{} {} does not exist", describe_kind(kind), quote_for_message(name)));
 }
 

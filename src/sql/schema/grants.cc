@@ -2,8 +2,8 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
-#include "sql/schema/definition_support.h"
 #include "dialect/syntax/table_names.h"
+#include "sql/schema/definition_support.h"
 
 namespace quorate::sql {
 namespace {
@@ -18,14 +18,16 @@ constexpr Privileges kWritePrivileges = kInsert | kUpdate | kDelete | kTruncate;
 struct PrivilegeChange {
   bool is_grant = false;
   Privileges privileges = 0;
-  bool has_connect = false;  // CONNECT or ALL, as for a database.
+  bool has_connect = false;            // CONNECT or ALL, as for a database.
   std::vector<CatalogEntry> grantees;  // That of PUBLIC has only its OID. `admin` is left out.
 };
 
 CatalogEntry get_user_entry(TransactionContext& context, const std::string& name) {
   if (name == kAdminUser) return {kAdminOid, kUser, 0, name};
-  if (std::optional<CatalogEntry> user = context.schema.get_store().find_entry({kUser}, name)) return std::move(*user);
-  throw SqlException(sqlstate::kUndefinedObject, fmt::format("role {} does not exist", quote_for_message(name)));
+  if (std::optional<CatalogEntry> user = context.schema.get_store().find_entry({kUser}, name))
+    return std::move(*user);
+  throw SqlException(sqlstate::kUndefinedObject,
+                     fmt::format("role {} does not exist", quote_for_message(name)));
 }
 
 // Reads up to and including ON.
@@ -37,12 +39,14 @@ PrivilegeChange read_privileges(TokenCursor& cursor) {
     const Token& name = cursor.peek_token();
     const Privileges privilege = name.is("ALL") ? kAllPrivileges : parse_privilege(name.text);
     // Only the role admin runs the statements that the last three allow.
-    if (privilege == 0 && !name.is_any({"CONNECT", "MAINTAIN", "TEMP", "TEMPORARY"})) cursor.throw_syntax_error();
+    if (privilege == 0 && !name.is_any({"CONNECT", "MAINTAIN", "TEMP", "TEMPORARY"}))
+      cursor.throw_syntax_error();
     change.privileges |= privilege;
     change.has_connect |= cursor.read_token().is_any({"ALL", "CONNECT"});
     cursor.accept_token("PRIVILEGES");
     if (cursor.peek_token().is("("))
-      cursor.throw_unsupported(cursor.get_index(), "a privilege on columns", "Grant it on a view of those columns.");
+      cursor.throw_unsupported(cursor.get_index(), "a privilege on columns",
+                               "Grant it on a view of those columns.");
   } while (cursor.accept_token(","));
   cursor.expect_token("ON");
   return change;
@@ -73,10 +77,12 @@ std::vector<CatalogEntry> read_grantees(TransactionContext& context, TokenCursor
 }
 
 // `kind` is that of the objects that the privileges are for.
-void apply_change(TransactionContext& context, PrivilegeChange& change, ObjectKind kind, CatalogEntry object) {
+void apply_change(TransactionContext& context, PrivilegeChange& change, ObjectKind kind,
+                  CatalogEntry object) {
   const Privileges privileges = change.privileges & get_all_privileges(kind);
   if (change.privileges != kAllPrivileges && privileges != change.privileges)
-    throw SqlException(kInvalidGrantOperation, fmt::format("invalid privilege type for a {}", describe_kind(kind)));
+    throw SqlException(kInvalidGrantOperation,
+                       fmt::format("invalid privilege type for a {}", describe_kind(kind)));
   for (CatalogEntry& user : change.grantees) {
     const bool has_role = user.oid != kPublicGranteeOid && !user.has_property(property::kGrantsOnly);
     if (!change.is_grant) {
@@ -85,9 +91,11 @@ void apply_change(TransactionContext& context, PrivilegeChange& change, ObjectKi
         context.schema.get_store().update_entry(user);
       continue;
     }
-    if (has_role && (privileges & kWritePrivileges) != 0 && context.schema.find_user(user.name)->role == Role::kReadOnly) {
+    if (has_role && (privileges & kWritePrivileges) != 0 &&
+        context.schema.find_user(user.name)->role == Role::kReadOnly) {
       throw SqlException(Error{.sqlstate = kInvalidGrantOperation,
-                               .message = fmt::format("user {} has the role read_only, and cannot write", quote_for_message(user.name)),
+                               .message = fmt::format("user {} has the role read_only, and cannot write",
+                                                      quote_for_message(user.name)),
                                .hint = "Use ALTER USER ... ROLE none, and grant what it needs."});
     }
     grant_privileges(object, user.oid, privileges);
@@ -129,7 +137,8 @@ std::vector<CatalogEntry> read_schema_objects(TransactionContext& context, Token
 // `cursor` is behind ON.
 std::vector<CatalogEntry> read_objects(TransactionContext& context, TokenCursor& cursor) {
   if (cursor.accept_token("ALL")) return read_schema_objects(context, cursor);
-  const bool has_keyword = cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"TO", "FROM"});
+  const bool has_keyword =
+      cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"TO", "FROM"});
   const Token keyword = has_keyword ? cursor.read_token() : Token{.text = "TABLE"};
   std::vector<CatalogEntry> objects;
   do {
@@ -141,7 +150,8 @@ std::vector<CatalogEntry> read_objects(TransactionContext& context, TokenCursor&
     } else if (keyword.is_any({"SCHEMA", "TYPE"})) {
       objects.push_back(get_named_entry(context, keyword.is("TYPE") ? kEnum : kSchema, name));
     } else if (keyword.is_any({"FUNCTION", "PROCEDURE", "ROUTINE"})) {
-      const bool is_procedure = keyword.is("PROCEDURE") || (keyword.is("ROUTINE") && context.schema.find_procedure(name) != nullptr);
+      const bool is_procedure = keyword.is("PROCEDURE") ||
+                                (keyword.is("ROUTINE") && context.schema.find_procedure(name) != nullptr);
       objects.push_back(get_named_entry(context, is_procedure ? kProcedure : kFunction, name));
       if (cursor.peek_token().is("(")) cursor.skip_parentheses();
     } else {
@@ -161,13 +171,16 @@ void change_memberships(TransactionContext& context, TokenCursor& cursor) {
   for (CatalogEntry& member : read_grantees(context, cursor, is_grant)) {
     for (const std::string& name : role_names) {
       const CatalogEntry role = get_user_entry(context, name);
-      if (is_grant && !role.has_property(property::kGrantsOnly) && !role.has_property(property::kImplicitRole)) {
+      if (is_grant && !role.has_property(property::kGrantsOnly) &&
+          !role.has_property(property::kImplicitRole)) {
         cursor.throw_unsupported(1, "membership in a user with the role read_only, read_write or admin",
                                  "Use ALTER USER ... ROLE, or a role from CREATE ROLE.");
       }
       if (member.oid == kPublicGranteeOid ||
-          (is_grant && std::ranges::count(make_grantee(role, {}, store.list_children(0, kUser)).oids, member.oid) != 0))
-        throw SqlException(kInvalidGrantOperation, fmt::format("role {} cannot have this member", quote_for_message(name)));
+          (is_grant &&
+           std::ranges::count(make_grantee(role, {}, store.list_children(0, kUser)).oids, member.oid) != 0))
+        throw SqlException(kInvalidGrantOperation,
+                           fmt::format("role {} cannot have this member", quote_for_message(name)));
       set_membership(member, role.oid, is_grant);
       store.update_entry(member);
     }
@@ -180,7 +193,8 @@ void change_privileges(TransactionContext& context, TokenCursor& cursor) {
   if (!has_token(cursor.get_text(), [](const Token& token, const Token&) { return token.is("ON"); }))
     return change_memberships(context, cursor);
   PrivilegeChange change = read_privileges(cursor);
-  if (cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"TO", "FROM"}) && cursor.accept_token("DATABASE")) {
+  if (cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"TO", "FROM"}) &&
+      cursor.accept_token("DATABASE")) {
     if (!change.is_grant && change.has_connect)
       cursor.throw_unsupported(0, "revoking CONNECT", "Use ALTER USER ... NOLOGIN.");
     // Every user may connect. Unlike a grant on objects, this one does not replace a user's implicit role.
@@ -197,7 +211,9 @@ void alter_default_privileges(TransactionContext& context, TokenCursor& cursor) 
   while (cursor.peek_token().is_any({"FOR", "IN"})) {
     // The defaults apply whichever user with the role admin creates an object.
     const bool is_schema_list = cursor.accept_sequence({"IN", "SCHEMA"});
-    if (!is_schema_list && !cursor.accept_sequence({"FOR", "ROLE"}) && !cursor.accept_sequence({"FOR", "USER"})) cursor.throw_syntax_error();
+    if (!is_schema_list && !cursor.accept_sequence({"FOR", "ROLE"}) &&
+        !cursor.accept_sequence({"FOR", "USER"}))
+      cursor.throw_syntax_error();
     do {
       const std::string name = cursor.read_name();
       if (is_schema_list) schemas.push_back(get_named_entry(context, kSchema, name).name);
@@ -209,9 +225,12 @@ void alter_default_privileges(TransactionContext& context, TokenCursor& cursor) 
   change.grantees = read_grantees(context, cursor, change.is_grant);
   CatalogStore& store = context.schema.get_store();
   for (const std::string& schema : schemas) {
-    const CatalogEntry empty{.kind = kDefaultPrivileges, .name = schema, .number = static_cast<int64_t>(kind)};
+    const CatalogEntry empty{
+        .kind = kDefaultPrivileges, .name = schema, .number = static_cast<int64_t>(kind)};
     std::vector<CatalogEntry> entries = store.list_children(0, kDefaultPrivileges);
-    std::erase_if(entries, [&](const CatalogEntry& entry) { return entry.name != schema || entry.number != empty.number; });
+    std::erase_if(entries, [&](const CatalogEntry& entry) {
+      return entry.name != schema || entry.number != empty.number;
+    });
     apply_change(context, change, kind, entries.empty() ? store.add_entry(empty) : entries.front());
   }
 }
@@ -240,7 +259,8 @@ void set_owner(TransactionContext& context, CatalogEntry& object, const std::str
   if (!owner && object.properties.erase(property::kOwner) == 0) return;
   if (owner) object.properties[property::kOwner] = std::to_string(owner->oid);
   store.update_entry(object);
-  for (CatalogEntry& sequence : store.list_children(object.oid, kSequence)) set_owner(context, sequence, user);
+  for (CatalogEntry& sequence : store.list_children(object.oid, kSequence))
+    set_owner(context, sequence, user);
 }
 
 bool accept_owner_change(TransactionContext& context, CatalogEntry& object, TokenCursor& cursor) {

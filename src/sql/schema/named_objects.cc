@@ -1,17 +1,17 @@
 #include "sql/schema/named_objects.h"
 
 #include "base/sqlstate.h"
-#include "dialect/functions/text.h"
-#include "sql/schema/definition_support.h"
-#include "sql/schema/table_constraints.h"
-#include "sql/schema/table_storage.h"
 #include "dialect/catalog/extensions.h"
+#include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
+#include "dialect/syntax/table_names.h"
+#include "sql/schema/definition_support.h"
+#include "sql/schema/dependents.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/relation_alteration.h"
-#include "dialect/syntax/table_names.h"
-#include "sql/schema/dependents.h"
 #include "sql/schema/table_columns.h"
+#include "sql/schema/table_constraints.h"
+#include "sql/schema/table_storage.h"
 
 namespace quorate::sql {
 namespace {
@@ -34,12 +34,14 @@ void check_type_name_free(TransactionContext& context, const QualifiedName& name
 }
 
 bool has_schema(TransactionContext& context, const std::string& name) {
-  return Token{.text = name}.is_any({"public", "information_schema"}) || context.schema.get_store().find_entry({kSchema}, name);
+  return Token{.text = name}.is_any({"public", "information_schema"}) ||
+         context.schema.get_store().find_entry({kSchema}, name);
 }
 
 void check_schema_name_free(TransactionContext& context, const std::string& name, const TokenCursor& cursor) {
   if (has_schema(context, name))
-    throw SqlException(sqlstate::kDuplicateSchema, fmt::format("schema {} already exists", quote_for_message(name)));
+    throw SqlException(sqlstate::kDuplicateSchema,
+                       fmt::format("schema {} already exists", quote_for_message(name)));
   if (to_lower(name).starts_with("pg_"))
     throw SqlException(sqlstate::kReservedName, "the prefix pg_ is reserved for system schemas");
   const auto is_captured = [&](const CatalogEntry& entry) {
@@ -119,15 +121,20 @@ void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCu
   const std::string new_label = read_label(cursor);
   std::optional<CatalogEntry> label = store.find_child(type.oid, kLabel, old_label);
   if (!label)
-    throw SqlException(sqlstate::kUndefinedObject, fmt::format("{} is not an existing enum label", quote_for_message(old_label)));
+    throw SqlException(sqlstate::kUndefinedObject,
+                       fmt::format("{} is not an existing enum label", quote_for_message(old_label)));
   if (store.find_child(type.oid, kLabel, new_label)) throw_duplicate_label(new_label);
   label->name = new_label;
   store.update_entry(*label);
   context.schema.clear();
   const auto enum_type = static_cast<Type>(type.oid);
-  const auto has_label = [&](const std::string& sql) { return sql.find(old_label) != std::string::npos && has_token(sql, [&](const Token& token, const Token&) {
-    return token.kind == TokenKind::kString && (unquote_token(token) == old_label || unquote_token(token).find('"' + old_label + '"') != std::string::npos);
-  }); };
+  const auto has_label = [&](const std::string& sql) {
+    return sql.find(old_label) != std::string::npos && has_token(sql, [&](const Token& token, const Token&) {
+             return token.kind == TokenKind::kString &&
+                    (unquote_token(token) == old_label ||
+                     unquote_token(token).find('"' + old_label + '"') != std::string::npos);
+           });
+  };
   std::vector<std::string> table_names;
   for (const CatalogEntry& table : store.list_children(0, kTable)) {
     for (const TableColumn& column : std::vector(context.schema.find_table(table.name)->columns)) {
@@ -136,19 +143,29 @@ void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCu
       table_names.push_back(table.name);
       if (column.is_generated) continue;
       const std::string name = quote_identifier(column.name);
-      const std::string value = is_array ? fmt::format("array_replace({}::text[], {}, {})::{}", name, quote_literal(old_label), quote_literal(new_label), format_written_type(context.schema, column.type))
-                                         : quote_literal(new_label);
-      run_unchecked_write(context, translate_generated_definition(context, fmt::format("UPDATE {} SET {} = {} WHERE {} = {}({}::{})",
-          split_stored_name(context.schema, table.name).format_text(), name, value, quote_literal(old_label), is_array ? "ANY" : "", name, is_array ? "text[]" : "text")).text);
+      const std::string value =
+          is_array ? fmt::format("array_replace({}::text[], {}, {})::{}", name, quote_literal(old_label),
+                                 quote_literal(new_label), format_written_type(context.schema, column.type))
+                   : quote_literal(new_label);
+      run_unchecked_write(
+          context, translate_generated_definition(
+                       context, fmt::format("UPDATE {} SET {} = {} WHERE {} = {}({}::{})",
+                                            split_stored_name(context.schema, table.name).format_text(), name,
+                                            value, quote_literal(old_label), is_array ? "ANY" : "", name,
+                                            is_array ? "text[]" : "text"))
+                       .text);
       if (!is_array && has_label(column.default_expression))
         set_column_default(context, table, column.name, quote_literal(new_label));
     }
   }
   // The type of any other literal is not known here.
   for (const SchemaObject& object : context.schema.list_objects()) {
-    const bool may_use_type = std::ranges::count(table_names, object.table_name) != 0 || object.type == "view" || object.type == "trigger" || has_name(object.sql, format_enum_name(enum_type));
+    const bool may_use_type = std::ranges::count(table_names, object.table_name) != 0 ||
+                              object.type == "view" || object.type == "trigger" ||
+                              has_name(object.sql, format_enum_name(enum_type));
     if (may_use_type && has_label(object.sql))
-      throw_dependent_error(fmt::format("rename label {}", quote_for_message(old_label)), object.type, object.name);
+      throw_dependent_error(fmt::format("rename label {}", quote_for_message(old_label)), object.type,
+                            object.name);
   }
 }
 
@@ -292,7 +309,8 @@ void create_extension(TransactionContext& context, TokenCursor& cursor) {
   if (name != "plpgsql" && !context.schema.get_store().find_entry({kExtension}, name)) {
     context.schema.get_store().add_entry({.kind = kExtension, .name = name});
   } else if (!if_not_exists) {
-    throw SqlException(sqlstate::kDuplicateObject, fmt::format("extension {} already exists", quote_for_message(name)));
+    throw SqlException(sqlstate::kDuplicateObject,
+                       fmt::format("extension {} already exists", quote_for_message(name)));
   }
 }
 
@@ -301,12 +319,16 @@ void create_database(TransactionContext& context, TokenCursor& cursor) {
   const std::string name = cursor.read_name();
   if (!is_own_database(context, name)) {
     cursor.throw_unsupported(2, "a second database",
-                             "A cluster has one database, which has the cluster's name. Start another cluster, or create a schema.");
+                             "A cluster has one database, which has the cluster's name. Start another "
+                             "cluster, or create a schema.");
   }
   cursor.set_index(cursor.get_token_count());
-  const auto is_in_database = [](const CatalogEntry& entry) { return entry.kind != kUser && entry.oid >= kFirstUserOid; };
+  const auto is_in_database = [](const CatalogEntry& entry) {
+    return entry.kind != kUser && entry.oid >= kFirstUserOid;
+  };
   if (std::ranges::any_of(context.schema.get_store().list_children(0), is_in_database))
-    throw SqlException(kDuplicateDatabase, fmt::format("database {} already exists", quote_for_message(name)));
+    throw SqlException(kDuplicateDatabase,
+                       fmt::format("database {} already exists", quote_for_message(name)));
 }
 
 void drop_database(TransactionContext& context, TokenCursor& cursor) {
@@ -319,7 +341,8 @@ void drop_database(TransactionContext& context, TokenCursor& cursor) {
                              .hint = "DROP SCHEMA public CASCADE drops its objects."});
   }
   if (!if_exists)
-    throw SqlException(sqlstate::kInvalidCatalogName, fmt::format("database {} does not exist", quote_for_message(name)));
+    throw SqlException(sqlstate::kInvalidCatalogName,
+                       fmt::format("database {} does not exist", quote_for_message(name)));
   cursor.set_index(cursor.get_token_count());
 }
 

@@ -4,14 +4,14 @@
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/resolve/view_summary.h"
+#include "dialect/syntax/table_names.h"
+#include "sql/procedure.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dependents.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
-#include "sql/procedure.h"
-#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -63,7 +63,8 @@ class Dropper {
     if (entry.kind == kProcedure) drop_procedure(context_, {.name = entry.name});
     store_.remove_entry(entry);
     if (entry.oid == kPublicSchemaOid)
-      store_.add_entry({.oid = entry.oid, .kind = kSchema, .name = entry.name, .properties = {{property::kDropped, ""}}});
+      store_.add_entry(
+          {.oid = entry.oid, .kind = kSchema, .name = entry.name, .properties = {{property::kDropped, ""}}});
     context_.schema.clear();
   }
 
@@ -117,7 +118,8 @@ class Dropper {
                                           : ResolvedColumns();
       const auto mentions_type = [&](Type other) { return has_name(object.sql, format_enum_name(other)); };
       if ((object.type == "view" && (mentions_type(type) || mentions_type(get_array_type(type)))) ||
-          std::ranges::any_of(results, is_dropped_type, [](const ResolvedColumn& column) { return column.type.declared.type; }))
+          std::ranges::any_of(results, is_dropped_type,
+                              [](const ResolvedColumn& column) { return column.type.declared.type; }))
         drop_dependent(change, kView, object.name);
     }
     for (const CatalogEntry& table : store_.list_children(0, kTable)) {
@@ -132,8 +134,7 @@ class Dropper {
   void release_schema(const CatalogEntry& schema, const std::string& change) {
     for (const CatalogEntry& entry : store_.list_children(0)) {
       if (entry.kind == kDefaultPrivileges && entry.name == schema.name) store_.remove_entry(entry);
-      if (is_schema_member(context_, entry, schema.name))
-        drop_dependent(change, entry.kind, entry.name);
+      if (is_schema_member(context_, entry, schema.name)) drop_dependent(change, entry.kind, entry.name);
     }
   }
 
@@ -156,9 +157,10 @@ std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind 
                                         bool if_exists) {
   if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry({kind}, name)) return entry;
   if (kind == kSchema && name == kPublicSchema) return CatalogEntry{kPublicSchemaOid, kSchema, 0, name};
-  if (const std::optional<CatalogEntry> other = kind == kTrigger || kind == kEnum || kind == kSchema || kind == kExtension || kind == kFunction
-                                                    ? std::nullopt
-                                                    : find_relation_entry(context, name)) {
+  if (const std::optional<CatalogEntry> other =
+          kind == kTrigger || kind == kEnum || kind == kSchema || kind == kExtension || kind == kFunction
+              ? std::nullopt
+              : find_relation_entry(context, name)) {
     if (kind != kIndex || other->kind != kKey) return get_relation_entry(context, name, {kind});
     throw SqlException(Error{.sqlstate = kDependentObjectsStillExist,
                              .message = fmt::format("cannot drop index {} because a constraint requires it",

@@ -7,13 +7,13 @@
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/grants.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
-#include "sql/schema/grants.h"
 
 namespace quorate::sql {
 namespace {
@@ -94,7 +94,8 @@ void change_stored_name(TransactionContext& context, CatalogEntry entry, const Q
 
 void rename_relation(TransactionContext& context, const CatalogEntry& entry, const std::string& bare_name) {
   const QualifiedName name = split_stored_name(context.schema, entry.name);
-  if (entry.kind == kKey) return rename_constraint(context, get_parent_table(context, entry), name.name, bare_name);
+  if (entry.kind == kKey)
+    return rename_constraint(context, get_parent_table(context, entry), name.name, bare_name);
   change_stored_name(context, entry, {name.schema, bare_name});
 }
 
@@ -269,7 +270,8 @@ void move_relation(TransactionContext& context, const CatalogEntry& relation, co
   if (equals_ignoring_case(get_new_name(relation).get_stored_name(), relation.name)) return;
   change_stored_name(context, relation, get_new_name(relation));
   for (CatalogEntry& child : store.list_children(relation.oid)) {
-    if (child.kind == kIndex || child.kind == kSequence) change_stored_name(context, child, get_new_name(child));
+    if (child.kind == kIndex || child.kind == kSequence)
+      change_stored_name(context, child, get_new_name(child));
     if (child.kind != kKey) continue;
     check_relation_name_free(context, get_new_name(child));
     child.name = get_new_name(child).get_stored_name();
@@ -287,8 +289,7 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
   const std::string name = read_qualified_name(cursor).get_stored_name();
   if (if_exists && !find_relation_entry(context, name)) return cursor.set_index(cursor.get_token_count());
   CatalogEntry relation = get_subject(context, keyword, name);
-  if (cursor.accept_sequence({"RENAME", "TO"}))
-    return rename_relation(context, relation, cursor.read_name());
+  if (cursor.accept_sequence({"RENAME", "TO"})) return rename_relation(context, relation, cursor.read_name());
   if (cursor.accept_sequence({"SET", "SCHEMA"})) {
     if (relation.parent_oid != 0)
       cursor.throw_unsupported(2, "moving an index or an owned sequence without its table");

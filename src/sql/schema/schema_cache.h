@@ -5,6 +5,7 @@
 #include <map>
 
 #include "dialect/catalog/enums.h"
+#include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/schema.h"
@@ -12,7 +13,6 @@
 #include "sql/schema/indexed_rows.h"
 #include "sql/schema/table_traits.h"
 #include "sqlite/connection.h"
-#include "dialect/catalog/privileges.h"
 
 namespace quorate::sql {
 

@@ -6,6 +6,7 @@
 #include "sql/procedure.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/grants.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/named_objects.h"
 #include "sql/schema/object_drop.h"
@@ -13,10 +14,9 @@
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/truncation.h"
+#include "sql/schema/user_change.h"
 #include "sql/writes/constraint_timing.h"
 #include "sqlite/authorizer.h"
-#include "sql/schema/user_change.h"
-#include "sql/schema/grants.h"
 
 namespace quorate::sql {
 namespace {
@@ -68,24 +68,25 @@ void create_or_replace_view(TransactionContext& context, StatementPlan& plan, To
 std::string run_definition(TransactionContext& context, StatementPlan& plan, std::string_view text,
                            std::span<const Value> parameters) {
   using Handler = void (*)(TransactionContext&, TokenCursor&);
-  static const std::map<std::string_view, Handler> kHandlers = {{"ALTER TABLE", alter_relation},
-                                                                {"ALTER VIEW", alter_relation},
-                                                                {"ALTER INDEX", alter_relation},
-                                                                {"ALTER SEQUENCE", alter_relation},
-                                                                {"CREATE SEQUENCE", create_sequence},
-                                                                {"CREATE SCHEMA", create_schema},
-                                                                {"ALTER SCHEMA", alter_schema},
-                                                                {"CREATE TYPE", create_enum},
-                                                                {"ALTER TYPE", alter_enum},
-                                                                {"ALTER PROCEDURE", alter_procedure},
-                                                                {"CREATE EXTENSION", create_extension},
-{"CREATE DATABASE", create_database},
-{"DROP DATABASE", drop_database},
-                                                                {"COMMENT", set_comment},
-{"GRANT", change_privileges},
-{"REVOKE", change_privileges},
-{"ALTER DEFAULT PRIVILEGES", alter_default_privileges},
-                                                                {"TRUNCATE TABLE", truncate_tables}};
+  static const std::map<std::string_view, Handler> kHandlers = {
+      {"ALTER TABLE", alter_relation},
+      {"ALTER VIEW", alter_relation},
+      {"ALTER INDEX", alter_relation},
+      {"ALTER SEQUENCE", alter_relation},
+      {"CREATE SEQUENCE", create_sequence},
+      {"CREATE SCHEMA", create_schema},
+      {"ALTER SCHEMA", alter_schema},
+      {"CREATE TYPE", create_enum},
+      {"ALTER TYPE", alter_enum},
+      {"ALTER PROCEDURE", alter_procedure},
+      {"CREATE EXTENSION", create_extension},
+      {"CREATE DATABASE", create_database},
+      {"DROP DATABASE", drop_database},
+      {"COMMENT", set_comment},
+      {"GRANT", change_privileges},
+      {"REVOKE", change_privileges},
+      {"ALTER DEFAULT PRIVILEGES", alter_default_privileges},
+      {"TRUNCATE TABLE", truncate_tables}};
   const std::string& verb = plan.get_parsed().verb;
   TokenCursor cursor(text);
   if (const auto handler = kHandlers.find(verb); handler != kHandlers.end() || verb.starts_with("DROP")) {
@@ -119,7 +120,9 @@ Role get_required_role(const TransactionContext& context, const ParsedStatement&
   if (parsed.verb == "TRUNCATE TABLE" || parsed.verb == "SET CONSTRAINTS") return Role::kReadWrite;
   if (parsed.kind != StatementKind::kAlterUser) return Role::kAdmin;
   const auto& user = std::get<UserDetails>(parsed.details);
-  return user.name == context.user && !user.role && !user.can_login && !user.loses_admin_role ? Role::kReadOnly : Role::kAdmin;
+  return user.name == context.user && !user.role && !user.can_login && !user.loses_admin_role
+             ? Role::kReadOnly
+             : Role::kAdmin;
 }
 
 }  // namespace

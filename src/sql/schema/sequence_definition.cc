@@ -28,16 +28,19 @@ int64_t read_integer(TokenCursor& cursor) {
 void check_in_range(int64_t value, const SequenceOptions& options) {
   if (options.is_in_range(value)) return;
   throw SqlException(sqlstate::kNumericValueOutOfRange,
-                     fmt::format("a sequence from {} to {} cannot start at {}", options.get_minimum(), options.get_maximum(), value));
+                     fmt::format("a sequence from {} to {} cannot start at {}", options.get_minimum(),
+                                 options.get_maximum(), value));
 }
 
 void check_options(const SequenceOptions& options) {
   if (options.increment == 0) throw SqlException(sqlstate::kDataException, "INCREMENT must not be zero");
   const int64_t limit = get_max_integer(options.type);
-  if (options.get_minimum() >= options.get_maximum() || options.get_minimum() < -limit - 1 || options.get_maximum() > limit) {
-    throw SqlException(sqlstate::kDataException,
-                       fmt::format("MINVALUE ({}) must be less than MAXVALUE ({}), and both must fit the type {}",
-                                   options.get_minimum(), options.get_maximum(), format_type_name({options.type})));
+  if (options.get_minimum() >= options.get_maximum() || options.get_minimum() < -limit - 1 ||
+      options.get_maximum() > limit) {
+    throw SqlException(
+        sqlstate::kDataException,
+        fmt::format("MINVALUE ({}) must be less than MAXVALUE ({}), and both must fit the type {}",
+                    options.get_minimum(), options.get_maximum(), format_type_name({options.type})));
   }
   check_in_range(options.start, options);
 }
@@ -144,7 +147,8 @@ void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, 
       has_start = true;
     } else if (cursor.accept_token("RESTART")) {
       restarts = true;
-      if (cursor.accept_token("WITH") || cursor.peek_token().kind == TokenKind::kNumber || cursor.peek_token().is("-"))
+      if (cursor.accept_token("WITH") || cursor.peek_token().kind == TokenKind::kNumber ||
+          cursor.peek_token().is("-"))
         restart_value = read_integer(cursor);
     } else if (cursor.accept_sequence({"OWNED", "BY"})) {
       read_owner(context, sequence, cursor);
@@ -158,7 +162,8 @@ void apply_sequence_options(TransactionContext& context, CatalogEntry sequence, 
     }
   }
   if (cursor.get_index() == begin && !is_new) cursor.throw_syntax_error();
-  if (is_new && !has_start) options.start = options.increment > 0 ? options.get_minimum() : options.get_maximum();
+  if (is_new && !has_start)
+    options.start = options.increment > 0 ? options.get_minimum() : options.get_maximum();
   check_options(options);
   const bool has_new_series = get_series(options) != get_series(old_options);
   restarts |= is_new && (has_new_series || options.start != 1);

@@ -1,10 +1,10 @@
 #include "sql/schema/truncation.h"
 
 #include "dialect/resolve/scope.h"
+#include "sql/privilege_check.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/writes/write_plan.h"
-#include "sql/privilege_check.h"
 
 namespace quorate::sql {
 

@@ -1,9 +1,9 @@
 #include "sql/schema/user_change.h"
 
+#include <fmt/format.h>
+
 #include "base/sqlstate.h"
 #include "sqlite/authorizer.h"
-
-#include <fmt/format.h>
 
 namespace quorate::sql {
 namespace {
@@ -63,7 +63,9 @@ void create_user(TransactionContext& context, const UserDetails& user) {
   }
   if (user.name == "public") throw SqlException(sqlstate::kReservedName, "the role name public is reserved");
   store_account(context, user, {});
-  store_properties(context, user, {.kind = ObjectKind::kUser, .name = user.name, .properties = {{property::kImplicitRole, ""}}});
+  store_properties(
+      context, user,
+      {.kind = ObjectKind::kUser, .name = user.name, .properties = {{property::kImplicitRole, ""}}});
 }
 
 void alter_user(TransactionContext& context, UserDetails user) {
@@ -75,7 +77,8 @@ void alter_user(TransactionContext& context, UserDetails user) {
   if (user.name == kAdminUser && user.can_login == false) throw_admin_protected();
   store_account(context, user, account);
   if (user.name != kAdminUser)
-    store_properties(context, user, context.schema.get_store().find_entry({ObjectKind::kUser}, user.name).value());
+    store_properties(context, user,
+                     context.schema.get_store().find_entry({ObjectKind::kUser}, user.name).value());
 }
 
 void drop_user(TransactionContext& context, const UserDetails& user) {

@@ -5,8 +5,8 @@
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/ascii.h"
-#include "sql/writes/write_clauses.h"
 #include "sql/privilege_check.h"
+#include "sql/writes/write_clauses.h"
 
 namespace quorate::sql {
 namespace {
