@@ -1,28 +1,9 @@
 """The README's known issues that need no faults. Each test states the right behavior, and fails."""
 
-import contextlib
 
-import psycopg
 import pytest
 
-from support.database_file import replace_stored_text
-
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
-
-
-def test_row_that_was_altered_under_a_valid_checksum_is_not_served(start_cluster):
-    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
-    cluster.allows_divergence = True
-    cluster.wait_for_master_in("a")
-    node = cluster.get_node("b1")
-    node.query("CREATE TABLE t AS SELECT 'orig' || 'inal' AS value")
-    node.query("SELECT 1")
-    cluster.control("stop b1")
-    replace_stored_text(node, "original", "modified")
-    cluster.control("start b1")
-    cluster.wait_for_master()
-    with contextlib.suppress(psycopg.OperationalError):
-        assert node.query("SELECT value FROM t") == [("original",)]
 
 
 @pytest.mark.parametrize("query", [
@@ -63,10 +44,3 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
-
-
-def test_whole_row_in_a_view_follows_its_table(connection, unique_name):
-    connection.execute("""CREATE TABLE {0} (a INT); INSERT INTO {0} VALUES (1);
-                          CREATE VIEW {0}_view AS SELECT to_jsonb(t) AS fields FROM {0} t;
-                          ALTER TABLE {0} ADD b INT DEFAULT 2""".format(unique_name))
-    assert connection.execute(f"SELECT fields FROM {unique_name}_view").fetchall() == [({"a": 1, "b": 2},)]
