@@ -22,14 +22,16 @@ class UnconfirmedSourceError : public node::TransferError {
 };
 
 // Returns nullopt if `base` is set, and the node has no delta from it.
-std::optional<CopyResult> copy_source(ClusterClient& cluster, const Source& source, const fs::path& directory, Index min_index,
-                       const node::SnapshotClient::Options& options, const std::optional<DeltaBase>& base) {
+std::optional<CopyResult> copy_source(ClusterClient& cluster, const Source& source, const fs::path& directory,
+                                      Index min_index, const node::SnapshotClient::Options& options,
+                                      const std::optional<DeltaBase>& base) {
   report_step("copying node {}", source.name);
   // A commit index alone would not show that the node has the master's history.
   if (!cluster.find_read_index({source}, kSourceBarrierTimeout)) {
-    throw UnconfirmedSourceError(fmt::format(
-        "node {} cannot confirm that it has the cluster's commits: it is behind, cut off or of another history",
-        source.name));
+    throw UnconfirmedSourceError(
+        fmt::format("node {} cannot confirm that it has the cluster's commits: it is behind, cut off or of "
+                    "another history",
+                    source.name));
   }
   NodeCopy copy(cluster, source, directory, min_index, options);
   std::optional<Index> index;
@@ -60,7 +62,8 @@ std::optional<DeltaBase> read_delta_base(const fs::path& base_directory) {
 
 CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& options,
                              const fs::path& directory) {
-  const std::optional<DeltaBase> delta_base = options.base_directory.empty() ? std::nullopt : read_delta_base(options.base_directory);
+  const std::optional<DeltaBase> delta_base =
+      options.base_directory.empty() ? std::nullopt : read_delta_base(options.base_directory);
   const std::string& node_name = options.node_name;
   ClusterClient cluster(config);
   std::vector<Source> sources =
@@ -74,7 +77,8 @@ CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& opt
       try {
         if (auto result = copy_source(cluster, source, directory, min_index,
                                       {.max_bytes_per_second = options.max_bytes_per_second,
-                                       .accepts_damaged_pages = options.accepts_damaged_pages && is_last}, base))
+                                       .accepts_damaged_pages = options.accepts_damaged_pages && is_last},
+                                      base))
           return result;
       } catch (const UnconfirmedSourceError& error) {
         if (is_last) throw;
@@ -86,10 +90,13 @@ CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& opt
     }
     return std::nullopt;
   };
-  if (std::optional<CopyResult> result = delta_base ? copy_first_source(delta_base) : std::nullopt) return std::move(*result);
+  if (std::optional<CopyResult> result = delta_base ? copy_first_source(delta_base) : std::nullopt)
+    return std::move(*result);
   if (!options.base_directory.empty()) {
-    report_step("warning: no node has the changes since {}, as after an upgrade or in another cluster; writing a full backup",
-                options.base_directory.string());
+    report_step(
+        "warning: no node has the changes since {}, as after an upgrade or in another cluster; writing a "
+        "full backup",
+        options.base_directory.string());
   }
   return copy_first_source(std::nullopt).value();
 }
@@ -149,15 +156,19 @@ CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options, co
 BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& options,
                           const fs::path& output_directory) {
   BackupResult result;
-  result.manifest = write_backup(output_directory, [&](const fs::path& directory) {
-    CopyResult copy = copy_node(config, options, directory);
-    result.losses = std::move(copy.losses);
-    if (result.losses.empty() || options.is_salvage) return copy.cluster_time_us;
-    throw StorageError(fmt::format(
-        "the backup may lack acknowledged writes: {}. Copy another node, or add --salvage to keep all that "
-        "this one has",
-        fmt::join(result.losses, "; ")));
-  }, options.base_directory);
+  result.manifest = write_backup(
+      output_directory,
+      [&](const fs::path& directory) {
+        CopyResult copy = copy_node(config, options, directory);
+        result.losses = std::move(copy.losses);
+        if (result.losses.empty() || options.is_salvage) return copy.cluster_time_us;
+        throw StorageError(
+            fmt::format("the backup may lack acknowledged writes: {}. Copy another node, or add --salvage to "
+                        "keep all that "
+                        "this one has",
+                        fmt::join(result.losses, "; ")));
+      },
+      options.base_directory);
   return result;
 }
 

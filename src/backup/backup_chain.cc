@@ -14,20 +14,24 @@ BackupChain::BackupChain(const fs::path& directory, std::span<const fs::path> ba
     : backups_{{directory, read_manifest(directory)}} {
   std::vector<Backup> candidates;
   for (const fs::path& path : base_directories) candidates.push_back({path, read_manifest(path)});
-  while (backups_.back().manifest.find_base() != nullptr) backups_.push_back(find_base(backups_.back(), candidates));
+  while (backups_.back().manifest.find_base() != nullptr)
+    backups_.push_back(find_base(backups_.back(), candidates));
   std::ranges::reverse(backups_);
 }
 
 BackupChain::Backup BackupChain::find_base(const Backup& backup, std::span<const Backup> candidates) {
   const BaseReference& reference = *backup.manifest.find_base();
-  const auto is_base = [&](const Backup& candidate) { return candidate.manifest.compute_hash() == reference.manifest_hash; };
+  const auto is_base = [&](const Backup& candidate) {
+    return candidate.manifest.compute_hash() == reference.manifest_hash;
+  };
   if (const auto found = std::ranges::find_if(candidates, is_base); found != candidates.end()) return *found;
   const fs::path path = fs::weakly_canonical(backup.directory / reference.path);
   if (fs::exists(path)) {
     if (Backup base{path, read_manifest(path)}; is_base(base)) return base;
   }
-  throw StorageError(fmt::format("{} is incremental, and its base at commit index {} is no longer in {}; name that backup with --base",
-                                 backup.directory.string(), reference.position.index, path.string()));
+  throw StorageError(fmt::format(
+      "{} is incremental, and its base at commit index {} is no longer in {}; name that backup with --base",
+      backup.directory.string(), reference.position.index, path.string()));
 }
 
 uint64_t BackupChain::get_total_bytes() const {

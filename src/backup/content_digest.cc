@@ -55,8 +55,9 @@ ContentDigest compute_content_digest(const std::filesystem::path& state_director
   PartHashers parts;
   hash_tables(database, parts);
   ContentDigest digest;
-  for (auto& [part, part_digest] : node::compute_record_digests(records, records.open_snapshot(), records.get_applied_index(), request_horizon_ms,
-                                    [](size_t) { throw_if_interrupted(); }))
+  for (auto& [part, part_digest] :
+       node::compute_record_digests(records, records.open_snapshot(), records.get_applied_index(),
+                                    request_horizon_ms, [](size_t) { throw_if_interrupted(); }))
     digest.emplace(std::move(part), part_digest);
   for (auto& [part, hasher] : parts) digest.emplace(part, hasher.take_digest());
   return digest;

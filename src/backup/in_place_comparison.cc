@@ -25,7 +25,8 @@ class InPlaceComparison {
         continue;
       }
       names_.emplace(make_node_id(config.get_node(name)), name);
-      page_count_ = std::max<storage::PageNumber>(page_count_, source->state.database_bytes / storage::kPageBytes);
+      page_count_ =
+          std::max<storage::PageNumber>(page_count_, source->state.database_bytes / storage::kPageBytes);
     }
   }
 
@@ -46,17 +47,21 @@ class InPlaceComparison {
     node::BytePacer pacer;
     uint64_t compared_page_count = 0;
     node::StateHashes hashes;
-    for (storage::PageNumber begin = 1, known_page_count = 1; begin <= page_count_ || known_page_count > 0; begin += kPagesPerStep) {
+    for (storage::PageNumber begin = 1, known_page_count = 1; begin <= page_count_ || known_page_count > 0;
+         begin += kPagesPerStep) {
       const storage::PageRange range{begin, begin + kPagesPerStep};
       hashes = collect_hashes(range);
       if (hashes.empty()) return;
       const std::map<NodeId, node::Dissent> dissents = node::find_dissents(hashes, range);
       for (const auto& [id, dissent] : dissents) differing_pages[id].insert(dissent.pages);
       plan_repairs(dissents, range);
-      known_page_count = kPagesPerStep - std::ranges::count(hashes.begin()->second.page_hashes, storage::kUnknownPageHash);
+      known_page_count =
+          kPagesPerStep - std::ranges::count(hashes.begin()->second.page_hashes, storage::kUnknownPageHash);
       compared_page_count += known_page_count;
-      progress_.report_progress("compared {} of {} MiB", storage::get_page_offset(range.end) / kMiB, uint64_t{page_count_} * storage::kPageBytes / kMiB);
-      std::this_thread::sleep_for(pacer.add_bytes(known_page_count * storage::kPageBytes, max_bytes_per_second_));
+      progress_.report_progress("compared {} of {} MiB", storage::get_page_offset(range.end) / kMiB,
+                                uint64_t{page_count_} * storage::kPageBytes / kMiB);
+      std::this_thread::sleep_for(
+          pacer.add_bytes(known_page_count * storage::kPageBytes, max_bytes_per_second_));
     }
     for (const auto& [id, pages] : differing_pages) {
       result_.problems.push_back(fmt::format("node {} differs in {} pages, from page {} on", names_.at(id),
@@ -98,8 +103,10 @@ class InPlaceComparison {
     for (auto& [layout_id, names] : names_by_layout) {
       std::ranges::sort(names);
       if (names_by_layout.size() > 1) {
-        result_.problems.push_back(fmt::format("{} cannot be compared in place with the other nodes, whose page layout differs; give --scratch-dir",
-                                               fmt::join(names, ", ")));
+        result_.problems.push_back(
+            fmt::format("{} cannot be compared in place with the other nodes, whose page layout differs; "
+                        "give --scratch-dir",
+                        fmt::join(names, ", ")));
       }
       result_.layouts.push_back(std::move(names));
     }
@@ -109,7 +116,8 @@ class InPlaceComparison {
   void check_damage(const node::StateHashes& hashes) {
     for (const auto& [id, reply] : hashes) {
       if (cluster_.try_call(names_.at(id), protocol::QueryDamage{}) == protocol::QueryDamage::Reply::kDamaged)
-        result_.problems.push_back(fmt::format("node {} has damaged data that it has not repaired", names_.at(id)));
+        result_.problems.push_back(
+            fmt::format("node {} has damaged data that it has not repaired", names_.at(id)));
     }
   }
 
@@ -121,22 +129,23 @@ class InPlaceComparison {
   std::vector<std::pair<std::string, protocol::StatePart>> repairs_;
   storage::PageNumber page_count_ = 0;
   ProgressReporter progress_;
-  node::StateSampler sampler_{
-      [this](NodeId id, node::SnapshotClient::Options options) { return cluster_.make_snapshot_client(names_.at(id), std::move(options)); },
-      [](Duration duration) {
-        throw_if_interrupted();
-        std::this_thread::sleep_for(duration);
-      }};
+  node::StateSampler sampler_{[this](NodeId id, node::SnapshotClient::Options options) {
+                                return cluster_.make_snapshot_client(names_.at(id), std::move(options));
+                              },
+                              [](Duration duration) {
+                                throw_if_interrupted();
+                                std::this_thread::sleep_for(duration);
+                              }};
 };
 
 }  // namespace
 
 void compare_in_place(ClusterClient& cluster, const ClusterConfig& config, const std::vector<Source>& sources,
                       const std::set<std::string>& names, size_t max_bytes_per_second, Verification& result) {
-    InPlaceComparison comparison(cluster, config, sources, names, max_bytes_per_second, result);
-    comparison.compare_records();
-    comparison.compare_pages();
-    comparison.request_repairs();
+  InPlaceComparison comparison(cluster, config, sources, names, max_bytes_per_second, result);
+  comparison.compare_records();
+  comparison.compare_pages();
+  comparison.request_repairs();
 }
 
 }  // namespace quorate::backup

@@ -55,7 +55,8 @@ BackupFile read_backup_file(const fs::path& directory, const std::string& path, 
 }
 
 bool is_valid_file_path(const fs::path& path) {
-  return (path.parent_path() == execution::kPagesDirectoryName || path.parent_path() == node::kPageDeltaDirectoryName ||
+  return (path.parent_path() == execution::kPagesDirectoryName ||
+          path.parent_path() == node::kPageDeltaDirectoryName ||
           path.parent_path() == execution::kRecordsDirectoryName) &&
          node::snapshot_protocol::is_plain_file_name(path.filename().string());
 }
@@ -84,14 +85,16 @@ Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::p
   FileSystem& file_system = get_posix_file_system();
   const bool is_incremental = node::is_state_delta(directory);
   const fs::path pages_name = is_incremental ? node::kPageDeltaDirectoryName : execution::kPagesDirectoryName;
-  const storage::CheckpointMetadata checkpoint = storage::read_manifest(file_system, directory / pages_name).value().metadata;
+  const storage::CheckpointMetadata checkpoint =
+      storage::read_manifest(file_system, directory / pages_name).value().metadata;
   Manifest manifest{.position = checkpoint.position,
                     .time_us = std::max(get_wall_time_us(), min_time_us),
                     .semantics = checkpoint.semantics};
   if (const auto record = node::find_membership_record(checkpoint)) manifest.cluster_id = record->cluster_id;
 
   report_step("verifying the backup");
-  manifest.link = {checkpoint, storage::read_closed_store(directory / execution::kRecordsDirectoryName).manifest.legacy_cursor.has_value()};
+  manifest.link = {checkpoint, storage::read_closed_store(directory / execution::kRecordsDirectoryName)
+                                   .manifest.legacy_cursor.has_value()};
   if (is_incremental) {
     const Manifest base = read_manifest(base_directory);
     manifest.link->base = {base.compute_hash(), base.position, fs::relative(base_directory, directory)};
@@ -124,7 +127,8 @@ uint64_t Manifest::compute_hash() const {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state, const fs::path& base_directory) {
+Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state,
+                      const fs::path& base_directory) {
   OutputDirectory output(directory);
   const int64_t min_time_us = write_state(output.get_path());
   Manifest manifest = seal_backup(output.get_path(), min_time_us, base_directory);

@@ -31,7 +31,7 @@ struct BaseReference {
 // What versions 1 and 2 lack.
 struct ChainLink {
   storage::CheckpointMetadata checkpoint;
-  bool has_legacy_requests = false;  // See storage::LegacyRequests.
+  bool has_legacy_requests = false;   // See storage::LegacyRequests.
   std::optional<BaseReference> base;  // Of an incremental backup.
 };
 
@@ -50,9 +50,11 @@ struct Manifest {
 
 // Has `write_state` fill `directory`, verifies that state and writes its manifest. `directory` must be
 // missing or empty, and after an exception it is so again. The manifest's time is no earlier than the one
-// that `write_state` returns, in microseconds. If it writes a delta, that is from the backup in `base_directory`.
+// that `write_state` returns, in microseconds. If it writes a delta, that is from the backup in
+// `base_directory`.
 Manifest write_backup(const std::filesystem::path& directory,
-                      absl::FunctionRef<int64_t(const std::filesystem::path&)> write_state, const std::filesystem::path& base_directory = {});
+                      absl::FunctionRef<int64_t(const std::filesystem::path&)> write_state,
+                      const std::filesystem::path& base_directory = {});
 
 // Throws StorageError if `directory` is not a complete backup in a format that this release reads.
 Manifest read_manifest(const std::filesystem::path& directory);

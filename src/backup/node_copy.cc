@@ -64,9 +64,11 @@ node::SnapshotClient::Options add_monitor(node::SnapshotClient::Options options,
 
 }  // namespace
 
-NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, std::filesystem::path directory, Index min_index,
-                   node::SnapshotClient::Options options)
-    : source_(source), directory_(std::move(directory)), min_index_(min_index),
+NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, std::filesystem::path directory,
+                   Index min_index, node::SnapshotClient::Options options)
+    : source_(source),
+      directory_(std::move(directory)),
+      min_index_(min_index),
       session_client_(cluster.make_snapshot_client(source.name, add_monitor(options, source))),
       client_(cluster.make_snapshot_client(source.name, std::move(options))) {
   wait_for_commit(min_index);
@@ -86,7 +88,8 @@ std::optional<Index> NodeCopy::copy_delta(const protocol::DeltaBase& base) {
   std::optional<storage::CheckpointMetadata> result;
   bool is_first_attempt = true;
   run_transfer([&](node::SnapshotReceiver& receiver) {
-    const auto session = session_client_.open_delta_session({.base = base, .discards_session = is_first_attempt});
+    const auto session =
+        session_client_.open_delta_session({.base = base, .discards_session = is_first_attempt});
     is_first_attempt = false;
     result = session ? std::optional(receiver.receive_delta(*session, {})) : std::nullopt;
   });

@@ -37,7 +37,8 @@ std::vector<std::string> write_output_file(const fs::path& output_file,
 
 }  // namespace
 
-ExportResult export_backup(const fs::path& backup_directory, std::span<const fs::path> base_directories, const fs::path& output_file) {
+ExportResult export_backup(const fs::path& backup_directory, std::span<const fs::path> base_directories,
+                           const fs::path& output_file) {
   const BackupChain chain(backup_directory, base_directories);
   const Manifest& manifest = chain.get_manifest();
   const auto prepare_state = [&](const fs::path& copy_directory) {

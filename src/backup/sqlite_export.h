@@ -15,7 +15,8 @@ struct ExportResult {
   std::vector<std::string> losses;          // See CopyResult.
 };
 
-ExportResult export_backup(const std::filesystem::path& backup_directory, std::span<const std::filesystem::path> base_directories,
+ExportResult export_backup(const std::filesystem::path& backup_directory,
+                           std::span<const std::filesystem::path> base_directories,
                            const std::filesystem::path& output_file);
 // Makes a temporary copy of the node beside `output_file`.
 ExportResult export_node(const ClusterConfig& config, CopyOptions options,

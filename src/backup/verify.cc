@@ -93,16 +93,19 @@ Verification verify_nodes(const ClusterConfig& config, const VerifyOptions& opti
 
   uint64_t copied_bytes = 0;
   for (const Source& source : sources) {
-    if (names.contains(source.name)) copied_bytes += cluster.try_call(source.name, protocol::MeasureState{}).value_or(0);
+    if (names.contains(source.name))
+      copied_bytes += cluster.try_call(source.name, protocol::MeasureState{}).value_or(0);
   }
-  if (options.method == VerifyMethod::kInPlace || (options.method == VerifyMethod::kAutomatic && copied_bytes > kMaxCopiedBytes)) {
+  if (options.method == VerifyMethod::kInPlace ||
+      (options.method == VerifyMethod::kAutomatic && copied_bytes > kMaxCopiedBytes)) {
     compare_in_place(cluster, config, sources, names, options.max_bytes_per_second, result);
     return result;
   }
   compare_copies(cluster, sources, names, options, result);
   if (result.problems.empty()) return result;
   for (const Source& source : sources) {
-    for (const protocol::StatePart& part : {protocol::StatePart(), protocol::StatePart({1, storage::kMaxPageCount})})
+    for (const protocol::StatePart& part :
+         {protocol::StatePart(), protocol::StatePart({1, storage::kMaxPageCount})})
       cluster.try_call(source.name, protocol::StartVerification{part});
   }
   return result;

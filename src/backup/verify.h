@@ -9,8 +9,8 @@ namespace quorate::backup {
 
 enum class VerifyMethod {
   kAutomatic,  // Copies a small database, and compares a larger one in place.
-  // Copies each node, and rolls all copies forward to one index. That also compares nodes with different layouts,
-  // names the tables that differ, and checks each index against its table. See journal/backup.md.
+  // Copies each node, and rolls all copies forward to one index. That also compares nodes with different
+  // layouts, names the tables that differ, and checks each index against its table. See journal/backup.md.
   kCopies,
   // The nodes hash their records, and then one range of pages after another, each at an index of its own.
   kInPlace,
@@ -24,7 +24,7 @@ struct VerifyOptions {
 };
 
 struct Verification {
-  Index index;  // Every part was compared at or after it.
+  Index index;                                    // Every part was compared at or after it.
   std::map<std::string, ContentDigest> digests;   // By name, of the nodes that could be read.
   std::vector<std::string> problems;              // Differences, and nodes that could not be read.
   std::vector<std::vector<std::string>> layouts;  // The groups of nodes that have identical pages.

@@ -291,13 +291,27 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
         "use the cluster file that has secret_file",
         path.string()));
   }
-  const TableReader root(
-      path, table,
-      {"name", "secret_file", "accepted_secret_file", "admin_password_file", "tls_certificate_file",
-       "tls_key_file", "allow_plaintext_clients", "allow_anonymous_monitoring", "isolated_read_timeout",
-       "allow_single_site", "trust_disks_after_outage", "formation_deadline", "preferred_master_site",
-       "memory_limit", "temporary_file_limit", "log_retention", "request_id_retention", "layout_copy_delay",
-       "verify_interval", "nodes"});
+  const TableReader root(path, table,
+                         {"name",
+                          "secret_file",
+                          "accepted_secret_file",
+                          "admin_password_file",
+                          "tls_certificate_file",
+                          "tls_key_file",
+                          "allow_plaintext_clients",
+                          "allow_anonymous_monitoring",
+                          "isolated_read_timeout",
+                          "allow_single_site",
+                          "trust_disks_after_outage",
+                          "formation_deadline",
+                          "preferred_master_site",
+                          "memory_limit",
+                          "temporary_file_limit",
+                          "log_retention",
+                          "request_id_retention",
+                          "layout_copy_delay",
+                          "verify_interval",
+                          "nodes"});
   ClusterConfig config;
   config.name = root.parse_string("name", parse_name);
   read_credentials(root, config);

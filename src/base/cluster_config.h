@@ -49,7 +49,8 @@ struct ClusterConfig {
   std::optional<std::chrono::sys_seconds> formation_deadline;
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
-  std::optional<size_t> log_retention_bytes;  // Kept for followers that fall behind. By default, a share of the disk.
+  std::optional<size_t>
+      log_retention_bytes;  // Kept for followers that fall behind. By default, a share of the disk.
   std::optional<uint64_t> temporary_file_limit_bytes;  // See configure_temporary_files.
   std::optional<std::chrono::seconds> request_id_retention;
   std::chrono::seconds isolated_read_timeout{30};

@@ -116,10 +116,12 @@ void add_copy_options(CLI::App& command, Options& options) {
 }
 
 void print_backup(const backup::Manifest& manifest, const fs::path& directory) {
-  fmt::print("wrote a verified backup to {}: commit index {}, term {}, {}, {:.1f} MiB{}\n", directory.string(),
-             manifest.position.index, manifest.position.term, backup::format_time(manifest.time_us),
-             static_cast<double>(manifest.get_total_bytes()) / kMiB,
-  manifest.find_base() != nullptr ? fmt::format(", incremental from commit index {}", manifest.find_base()->position.index) : "");
+  fmt::print("wrote a verified backup to {}: commit index {}, term {}, {}, {:.1f} MiB{}\n",
+             directory.string(), manifest.position.index, manifest.position.term,
+             backup::format_time(manifest.time_us), static_cast<double>(manifest.get_total_bytes()) / kMiB,
+             manifest.find_base() != nullptr
+                 ? fmt::format(", incremental from commit index {}", manifest.find_base()->position.index)
+                 : "");
 }
 
 void throw_if_incomplete(std::string_view output_name, const std::vector<std::string>& losses) {
@@ -141,12 +143,16 @@ void add_backup_command(CLI::App& app) {
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--output", options->output_path, "A missing or empty directory")->required();
   add_copy_options(command, *options);
-  command.add_option("--base", options->base_directory, "Store only the changes since this backup, which a restore then needs too")
+  command
+      .add_option("--base", options->base_directory,
+                  "Store only the changes since this backup, which a restore then needs too")
       ->excludes("--data-dir");
 }
 
 void add_base_option(CLI::App& command, std::vector<fs::path>& directories) {
-  command.add_option("--base", directories, "The earlier backups that an incremental --input needs, if they have moved relative to it");
+  command.add_option(
+      "--base", directories,
+      "The earlier backups that an incremental --input needs, if they have moved relative to it");
 }
 
 void add_restore_command(CLI::App& app) {
@@ -262,8 +268,10 @@ void add_export_command(CLI::App& app) {
 
 void run_verification(const Options& options, backup::VerifyOptions verify_options) {
   const ClusterConfig config = load_running_cluster(options.config_path);
-  const char* temporary_directory = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe): there is one thread.
-  fs::path parent = temporary_directory != nullptr && *temporary_directory != 0 ? temporary_directory : "/var/tmp";
+  const char* temporary_directory =
+      std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe): there is one thread.
+  fs::path parent =
+      temporary_directory != nullptr && *temporary_directory != 0 ? temporary_directory : "/var/tmp";
   if (!options.output_path.empty()) {
     parent = options.output_path;
     verify_options.method = backup::VerifyMethod::kCopies;
@@ -288,16 +296,22 @@ void run_verification(const Options& options, backup::VerifyOptions verify_optio
 void add_verify_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   const auto verify_options = std::make_shared<backup::VerifyOptions>();
-  CLI::App& command =
-      add_command(app, "verify", "Compare the contents of the running nodes; those that a majority contradicts repair themselves",
-                  "quorate verify --config cluster.toml",
-                  [options, verify_options] { run_verification(*options, *verify_options); });
+  CLI::App& command = add_command(
+      app, "verify",
+      "Compare the contents of the running nodes; those that a majority contradicts repair themselves",
+      "quorate verify --config cluster.toml",
+      [options, verify_options] { run_verification(*options, *verify_options); });
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--node", verify_options->node_names, "The nodes to compare (default: all)");
-  CLI::Option* scratch_directory = command.add_option("--scratch-dir", options->output_path,
-                  "Copy each node here, and also check indexes against their tables (default: up to 1GiB in all, to TMPDIR or /var/tmp)");
-  command.add_flag_callback("--in-place", [verify_options] { verify_options->method = backup::VerifyMethod::kInPlace; },
-                  "Compare hashes of pages and records, without copies (default: for a larger database)")->excludes(scratch_directory);
+  CLI::Option* scratch_directory =
+      command.add_option("--scratch-dir", options->output_path,
+                         "Copy each node here, and also check indexes against their tables (default: up to "
+                         "1GiB in all, to TMPDIR or /var/tmp)");
+  command
+      .add_flag_callback(
+          "--in-place", [verify_options] { verify_options->method = backup::VerifyMethod::kInPlace; },
+          "Compare hashes of pages and records, without copies (default: for a larger database)")
+      ->excludes(scratch_directory);
   add_rate_option(command, *options);
 }
 

@@ -129,9 +129,9 @@ MembershipRecord decode_membership_record(std::string_view payload) {
   decoder.read_into(record.membership);
   decoder.read_into(record.dropped_command);
   if (version > 1) {
- decoder.read_into(record.resumptions);
- decoder.read_into(record.time_ms);
-}
+    decoder.read_into(record.resumptions);
+    decoder.read_into(record.time_ms);
+  }
   if (!decoder.is_at_end()) throw DecodeError("membership record has trailing bytes");
   // Earlier releases stored the hash of the name alone.
   for (Member& member : record.membership.members) member.id = make_node_id(member.config);

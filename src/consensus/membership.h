@@ -75,8 +75,8 @@ struct MembershipRecord {
   // All of the log up to this batch. A checkpoint stores the record, so they outlast the log and travel with
   // snapshots. Version 1 lacks this field.
   std::vector<Resumption> resumptions;
-  // By its master's clock. It tells the batch from that of a history which has used the same term, as after an
-  // undetected rollback of all disks. Version 1 lacks this field.
+  // By its master's clock. It tells the batch from that of a history which has used the same term, as after
+  // an undetected rollback of all disks. Version 1 lacks this field.
   uint64_t time_ms = 0;
 };
 

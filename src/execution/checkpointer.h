@@ -24,8 +24,8 @@ class Checkpointer {
   void request_checkpoint() { is_requested_ = true; }
   // Also raises the pace of this and all later checkpoints, for a node that is about to stop.
   void request_final_checkpoint();
-  // Starts no further checkpoint, other than a final one, until resume_checkpoints. Returns the index of the last
-  // one that has started.
+  // Starts no further checkpoint, other than a final one, until resume_checkpoints. Returns the index of the
+  // last one that has started.
   Index suspend_checkpoints();
   void resume_checkpoints();
 

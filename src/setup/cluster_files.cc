@@ -63,7 +63,8 @@ std::string format_cluster_file(const ClusterConfig& config, bool use_tls) {
   if (config.preferred_master_site)
     text += format_entry("preferred_master_site", *config.preferred_master_site);
   text += format_entry("memory_limit", format_byte_size(config.memory_limit_bytes));
-  if (config.log_retention_bytes) text += format_entry("log_retention", format_byte_size(*config.log_retention_bytes));
+  if (config.log_retention_bytes)
+    text += format_entry("log_retention", format_byte_size(*config.log_retention_bytes));
   for (const NodeConfig& node : config.nodes) text += format_node_table(node);
   return text;
 }

@@ -1,5 +1,5 @@
-// What this process knows to be wrong in its stored data. The node keeps running. It overwrites a damaged page
-// with a peer's copy, and replaces anything else only once it has received a peer's state. Thread-safe.
+// What this process knows to be wrong in its stored data. The node keeps running. It overwrites a damaged
+// page with a peer's copy, and replaces anything else only once it has received a peer's state. Thread-safe.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -21,16 +21,19 @@ struct PendingDonation {
 
 // Appends the donated pages that are among `missing_numbers`, and removes them from there.
 void take_donation(RpcEndpoint& rpc, NodeId owner_id, const storage::CheckpointMetadata& checkpoint,
-                   PendingDonation& pending, std::vector<PageNumber>& missing_numbers, std::vector<AlignedPage>& pages) {
-  const storage::DonatedPages donation = SnapshotClient(rpc, pending.donor_id, {.reply_timeout = kReplyTimeout})
-      .wait_for_reply<protocol::DonatePages>(std::move(pending.reply));
+                   PendingDonation& pending, std::vector<PageNumber>& missing_numbers,
+                   std::vector<AlignedPage>& pages) {
+  const storage::DonatedPages donation =
+      SnapshotClient(rpc, pending.donor_id, {.reply_timeout = kReplyTimeout})
+          .wait_for_reply<protocol::DonatePages>(std::move(pending.reply));
   if (donation.pages.empty()) return;
   std::vector<PageNumber> usable_numbers = missing_numbers;
   if (donation.checkpoint.position.index < checkpoint.position.index) {
     usable_numbers = SnapshotClient(rpc, owner_id, {.reply_timeout = kReplyTimeout})
                          .call_source(protocol::FindUnchangedPages{donation.checkpoint, missing_numbers});
   }
-  for (size_t offset = 0; offset + storage::kPageBytes <= donation.pages.size(); offset += storage::kPageBytes) {
+  for (size_t offset = 0; offset + storage::kPageBytes <= donation.pages.size();
+       offset += storage::kPageBytes) {
     const storage::ConstPageSpan page(&donation.pages[offset], storage::kPageBytes);
     const std::optional<storage::PageTrailer> trailer = storage::verify_page(page);
     if (trailer && std::ranges::count(usable_numbers, trailer->number) != 0 &&
@@ -41,7 +44,8 @@ void take_donation(RpcEndpoint& rpc, NodeId owner_id, const storage::CheckpointM
 
 }  // namespace
 
-std::vector<AlignedPage> fetch_pages(RpcEndpoint& rpc, NodeId owner_id, const storage::CheckpointMetadata& checkpoint,
+std::vector<AlignedPage> fetch_pages(RpcEndpoint& rpc, NodeId owner_id,
+                                     const storage::CheckpointMetadata& checkpoint,
                                      std::span<const NodeId> donor_ids, std::vector<PageNumber> numbers) {
   std::vector<AlignedPage> pages;
   std::list<PendingDonation> donations;
@@ -50,7 +54,9 @@ std::vector<AlignedPage> fetch_pages(RpcEndpoint& rpc, NodeId owner_id, const st
     if (!donor_ids.empty() && (donations.empty() || Clock::now() >= hedge_time)) {
       const NodeId donor_id = donor_ids.front();
       donor_ids = donor_ids.subspan(1);
-      donations.push_back({donor_id, SnapshotClient(rpc, donor_id, {}).send_request(protocol::DonatePages{checkpoint, numbers})});
+      donations.push_back(
+          {donor_id,
+           SnapshotClient(rpc, donor_id, {}).send_request(protocol::DonatePages{checkpoint, numbers})});
       hedge_time = Clock::now() + kHedgeDelay;
     }
     if (donations.empty()) break;

@@ -9,11 +9,12 @@ using PeerLister = std::function<std::vector<NodeId>()>;
 
 constexpr size_t kMaxFetchedPageCount = snapshot_protocol::kChunkBytes / storage::kPageBytes;
 
-// Returns those of the pages `numbers` that one of `donor_ids` has intact, as they are at `checkpoint` of the node
-// `owner_id`. A donor may be stalled, or damaged elsewhere. Each page carries its number and checksum. Takes up
-// to kMaxFetchedPageCount numbers, and blocks for two seconds at most.
+// Returns those of the pages `numbers` that one of `donor_ids` has intact, as they are at `checkpoint` of the
+// node `owner_id`. A donor may be stalled, or damaged elsewhere. Each page carries its number and checksum.
+// Takes up to kMaxFetchedPageCount numbers, and blocks for two seconds at most.
 std::vector<storage::AlignedPage> fetch_pages(RpcEndpoint& rpc, NodeId owner_id,
                                               const storage::CheckpointMetadata& checkpoint,
-                                              std::span<const NodeId> donor_ids, std::vector<storage::PageNumber> numbers);
+                                              std::span<const NodeId> donor_ids,
+                                              std::vector<storage::PageNumber> numbers);
 
 }  // namespace quorate::node

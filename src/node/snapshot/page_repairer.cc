@@ -15,7 +15,8 @@ using storage::PageSet;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
 prometheus::Counter& get_repaired_page_counter() {
-  static auto& counter = metrics::get_counter("quorate_repaired_pages_total", "Damaged pages that were overwritten in place");
+  static auto& counter =
+      metrics::get_counter("quorate_repaired_pages_total", "Damaged pages that were overwritten in place");
   return counter;
 }
 

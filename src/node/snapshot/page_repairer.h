@@ -7,9 +7,9 @@
 
 namespace quorate::node {
 
-// Overwrites each damaged page of the database file with a peer's copy of the same version, on a thread of its
-// own, while the reads of that page wait. That takes one round trip and no restart. It keeps trying the pages that
-// no peer has, while SnapshotFetcher gets them with a later checkpoint.
+// Overwrites each damaged page of the database file with a peer's copy of the same version, on a thread of
+// its own, while the reads of that page wait. That takes one round trip and no restart. It keeps trying the
+// pages that no peer has, while SnapshotFetcher gets them with a later checkpoint.
 class PageRepairer {
  public:
   PageRepairer(RpcEndpoint& rpc, storage::DatabaseFile& file, PeerLister list_peers);

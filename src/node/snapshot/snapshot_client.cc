@@ -14,7 +14,8 @@ uint64_t SnapshotClient::open_session(bool discards_session) {
   return copy_id_;
 }
 
-snapshot_protocol::OpenDelta::Reply SnapshotClient::open_delta_session(const snapshot_protocol::OpenDelta& request) {
+snapshot_protocol::OpenDelta::Reply SnapshotClient::open_delta_session(
+    const snapshot_protocol::OpenDelta& request) {
   rpc_.abandon_calls(source_);
   snapshot_protocol::OpenDelta::Reply session = call_source(request);
   if (session) copy_id_ = session->copy_id;

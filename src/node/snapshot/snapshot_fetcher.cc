@@ -40,7 +40,8 @@ std::string_view get_fetch_reason(const consensus::FetchSnapshot& request) {
 
 }  // namespace
 
-SnapshotFetcher::SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, execution::Engine& engine, PeerLister list_peers, DriverVisitor visit_driver,
+SnapshotFetcher::SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, execution::Engine& engine,
+                                 PeerLister list_peers, DriverVisitor visit_driver,
                                  std::function<void()> restart_process, NodeId self_id,
                                  Duration layout_copy_delay)
     : rpc_(rpc),
@@ -94,12 +95,14 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
   spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
                get_fetch_reason(request));
   const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
-  SnapshotTransfer::Options options{.min_index = request.min_index, .is_stalled = true,
+  SnapshotTransfer::Options options{.min_index = request.min_index,
+                                    .is_stalled = true,
                                     .may_have_diverged = request.has_diverged && !has_failed_on_damage()};
   while (true) {
     std::this_thread::sleep_for(kRetryDelay);
     const bool is_overdue = Clock::now() >= switch_time;
-    const Sources sources = choose_source(request.min_index, is_overdue) ? find_sources(request.min_index) : Sources();
+    const Sources sources =
+        choose_source(request.min_index, is_overdue) ? find_sources(request.min_index) : Sources();
     options.accepts_loss = false;
     if (sources.intact) try_transfer(*sources.intact, CopyKinds::kAny, options);
     restart_if_refusal_is_repaired();
@@ -110,7 +113,8 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
     options.accepts_loss = true;
     const bool have_all_refused =
         std::ranges::all_of(sources.damaged, [this](NodeId id) { return refusing_source_ids_.contains(id); });
-    try_transfer(sources.damaged[damaged_attempt_count_++ % sources.damaged.size()], have_all_refused ? CopyKinds::kFullWithDamagedRecords : CopyKinds::kFull, options);
+    try_transfer(sources.damaged[damaged_attempt_count_++ % sources.damaged.size()],
+                 have_all_refused ? CopyKinds::kFullWithDamagedRecords : CopyKinds::kFull, options);
   }
 }
 
@@ -139,9 +143,11 @@ void SnapshotFetcher::repair_damage() {
     const auto on_started = [&] {
       failed_search_count_ = 0;
       storage::set_is_repair_possible(true);
-      spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged", min_index);
+      spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged",
+                   min_index);
     };
-    if (try_transfer(*sources.intact, CopyKinds::kAny, {.min_index = min_index, .on_started = on_started}) == Failure::kNoSpace)
+    if (try_transfer(*sources.intact, CopyKinds::kAny, {.min_index = min_index, .on_started = on_started}) ==
+        Failure::kNoSpace)
       report_failed_repair("this node cannot store an intact copy");
     return;
   }
@@ -150,9 +156,11 @@ void SnapshotFetcher::repair_damage() {
       (sources.damaged.size() <= damaged_source_count_ && Clock::now() < next_damaged_attempt_at_))
     return;
   // The node goes on voting meanwhile, since all others may be doing the same.
-  try_transfer(sources.damaged[damaged_attempt_count_++ % sources.damaged.size()], CopyKinds::kAny, {.min_index = min_index});
+  try_transfer(sources.damaged[damaged_attempt_count_++ % sources.damaged.size()], CopyKinds::kAny,
+               {.min_index = min_index});
   damaged_source_count_ = sources.damaged.size();
-  next_damaged_attempt_at_ = Clock::now() + kRetryDelay * (1 << std::min(damaged_attempt_count_, kMaxRepairDelayExponent));
+  next_damaged_attempt_at_ =
+      Clock::now() + kRetryDelay * (1 << std::min(damaged_attempt_count_, kMaxRepairDelayExponent));
 }
 
 void SnapshotFetcher::report_failed_repair(std::string_view reason) {
@@ -162,7 +170,8 @@ void SnapshotFetcher::report_failed_repair(std::string_view reason) {
 }
 
 // Does not return if the transfer succeeds.
-SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds kinds, SnapshotTransfer::Options options) {
+SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds kinds,
+                                                       SnapshotTransfer::Options options) {
   const bool is_stalled = options.is_stalled;
   bool has_started = false;
   options.on_started = [&has_started, on_started = std::move(options.on_started)] {
@@ -172,7 +181,8 @@ SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds 
   const auto check_progress = [&](uint64_t) {
     if (!has_started) return;
     space_.check_free_space();
-    if (!is_stalled && (get_requirement() || !storage::has_damage())) throw TransferError("the damage is repaired, or has stalled this node");
+    if (!is_stalled && (get_requirement() || !storage::has_damage()))
+      throw TransferError("the damage is repaired, or has stalled this node");
   };
   SnapshotClient client(rpc_, source,
                         {.on_progress = check_progress,
@@ -304,15 +314,19 @@ void SnapshotFetcher::copy_master_layout() {
     if (get_requirement() || storage::has_damage()) throw TransferError("this node needs another snapshot");
   };
   SnapshotClient client(rpc_, source->id,
-                        {.on_progress = check_progress, .accepts_damaged_pages = true,
+                        {.on_progress = check_progress,
+                         .accepts_damaged_pages = true,
                          .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
   const auto on_started = [] {
     spdlog::info("fetching a snapshot, because this node's page layout differs from the master's");
   };
   storage::CheckpointMetadata snapshot;
   try {
-    snapshot = SnapshotTransfer(transfer_parts_, client, {.min_index = source->state->commit_index, .on_started = on_started}).receive_full_copy();
-    if (!wait_for_restart_turn(snapshot)) throw TransferError("a voter is missing, or the master has changed");
+    snapshot = SnapshotTransfer(transfer_parts_, client,
+                                {.min_index = source->state->commit_index, .on_started = on_started})
+                   .receive_full_copy();
+    if (!wait_for_restart_turn(snapshot))
+      throw TransferError("a voter is missing, or the master has changed");
     check_log_reaches(snapshot.position.index);
   } catch (const NoSpaceError& error) {
     return report_missing_space(error.required_bytes);
@@ -360,7 +374,8 @@ void SnapshotFetcher::consider_optional_snapshot() {
 void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal& proposal) {
   uint64_t size_bytes = 0;
   const auto is_worthwhile = [&](std::optional<storage::CheckpointMetadata> base) {
-    size_bytes = SnapshotClient(rpc_, proposal.source, {}).call_source(snapshot_protocol::MeasureState{std::move(base)});
+    size_bytes = SnapshotClient(rpc_, proposal.source, {})
+                     .call_source(snapshot_protocol::MeasureState{std::move(base)});
     return size_bytes <= proposal.max_bytes &&
            size_bytes <= fs::space(directory_.get_state_path()).available / kMinFreeBytesPerSnapshotByte;
   };
@@ -373,9 +388,11 @@ void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
     if (!query_core(&Core::is_far_behind)) throw TransferError("the snapshot would no longer be faster");
   };
   SnapshotClient& client = optional_client_.emplace(
-      rpc_, proposal.source, SnapshotClient::Options{.on_progress = check_need, .accepts_damaged_pages = true});
-  SnapshotTransfer transfer(transfer_parts_, client,
-                            {.min_index = proposal.min_index, .prefetches_records = true, .on_started = on_started});
+      rpc_, proposal.source,
+      SnapshotClient::Options{.on_progress = check_need, .accepts_damaged_pages = true});
+  SnapshotTransfer transfer(
+      transfer_parts_, client,
+      {.min_index = proposal.min_index, .prefetches_records = true, .on_started = on_started});
   std::optional<storage::CheckpointMetadata> snapshot = transfer.receive_delta();
   if (!snapshot && !is_worthwhile(std::nullopt)) return;
   if (!snapshot) snapshot = transfer.receive_full_copy();
@@ -401,7 +418,8 @@ void SnapshotFetcher::install_snapshot(SnapshotClient& client, const storage::Ch
   remove_previous_source(directory_);
   directory_.complete_incoming_snapshot();
   client.close_session();
-  spdlog::info("received a snapshot; the last attempt copied {} MiB, as {}", client.get_received_bytes() / kMiB, is_delta ? "a delta" : "a full copy");
+  spdlog::info("received a snapshot; the last attempt copied {} MiB, as {}",
+               client.get_received_bytes() / kMiB, is_delta ? "a delta" : "a full copy");
   visit_driver_(&ConsensusDriver::prepare_restart);
   restart_process_();
 }

@@ -19,8 +19,9 @@ class SnapshotFetcher {
   // Runs its argument on the thread that owns the driver, and waits for it.
   using DriverVisitor = std::function<void(const std::function<void(ConsensusDriver&)>&)>;
 
-  SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, execution::Engine& engine, PeerLister list_peers, DriverVisitor visit_driver,
-                  std::function<void()> restart_process, NodeId self_id, Duration layout_copy_delay);
+  SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, execution::Engine& engine,
+                  PeerLister list_peers, DriverVisitor visit_driver, std::function<void()> restart_process,
+                  NodeId self_id, Duration layout_copy_delay);
   ~SnapshotFetcher();
 
   void require_snapshot(const consensus::FetchSnapshot& request);
@@ -71,7 +72,7 @@ class SnapshotFetcher {
   TimePoint next_space_report_at_;
   std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
   bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
-  int failed_search_count_ = 0;           // Consecutive searches that found no intact source for a repair.
+  int failed_search_count_ = 0;  // Consecutive searches that found no intact source for a repair.
   TimePoint next_repair_checkpoint_at_;
   std::set<NodeId> refusing_source_ids_;  // Sources that have refused to send their damaged records.
   size_t damaged_attempt_count_ = 0;      // Of the transfers that began with a damaged source.

@@ -1,5 +1,6 @@
-// Catch-up by snapshot, repairs and backups. The receiver pulls, and the source keeps one session for each receiver.
-// Each request names the type of its reply, which is compressed. nullopt means that the session is gone.
+// Catch-up by snapshot, repairs and backups. The receiver pulls, and the source keeps one session for each
+// receiver. Each request names the type of its reply, which is compressed. nullopt means that the session is
+// gone.
 #pragma once
 
 #include <xxhash.h>
@@ -136,7 +137,7 @@ inline uint64_t hash_batch(const Batch& batch) {
 }
 
 struct MeasureState {
-  using Reply = uint64_t;  // About the bytes of a snapshot, before compression.
+  using Reply = uint64_t;                           // About the bytes of a snapshot, before compression.
   std::optional<storage::CheckpointMetadata> base;  // Measures a delta instead, if the summaries give one.
 };
 
@@ -180,15 +181,15 @@ struct FindUnchangedPages {
 // A range of pages, or else the records.
 using StatePart = std::optional<storage::PageRange>;
 
-// The first request with an ID starts to hash a part of the state, and replaces the sender's previous job. The
-// job ends if no request asks for it for half a minute.
+// The first request with an ID starts to hash a part of the state, and replaces the sender's previous job.
+// The job ends if no request asks for it for half a minute.
 struct HashState {
   static constexpr storage::PageNumber kMaxPageCount = 16'384;
 
   struct Reply {
     bool is_finished = false;
-    // Of the state that is hashed: the end of the first batch that reaches `min_index`, unless the node had passed
-    // that. Stays nullopt if it does not get there within two seconds.
+    // Of the state that is hashed: the end of the first batch that reaches `min_index`, unless the node had
+    // passed that. Stays nullopt if it does not get there within two seconds.
     std::optional<LogPosition> position;
     storage::LayoutId layout_id;
     std::vector<uint64_t> page_hashes;  // See storage::PageStore::hash_pages.
@@ -215,14 +216,15 @@ struct RunOperatorAction {
 struct Request {
   uint64_t copy_id = 0;  // Ignored by Open and OpenDelta.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
-               QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction, OpenDelta, ComparePages, ReadFreePages,
-      DonatePages, FindUnchangedPages, HashState, StartVerification>
+               QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction, OpenDelta, ComparePages,
+               ReadFreePages, DonatePages, FindUnchangedPages, HashState, StartVerification>
       body;
 };
 
 // A peer that has only the backup key may send no others.
-using BackupRequests = boost::mp11::mp_list<Open, OpenDelta, ReadPages, ReadFreePages, ExportRecords, ReadRecordFile, Close, Describe,
-  ReadLog, MeasureState, QueryDamage, PollReadIndex, HashState, StartVerification>;
+using BackupRequests = boost::mp11::mp_list<Open, OpenDelta, ReadPages, ReadFreePages, ExportRecords,
+                                            ReadRecordFile, Close, Describe, ReadLog, MeasureState,
+                                            QueryDamage, PollReadIndex, HashState, StartVerification>;
 
 constexpr size_t kChunkBytes = kMiB;
 

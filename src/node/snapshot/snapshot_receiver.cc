@@ -38,11 +38,13 @@ storage::CheckpointMetadata SnapshotReceiver::receive_delta(const protocol::Open
                                                             const Options& options) {
   file_system_.create_directory(directory_);
   fs::remove_all(directory_ / execution::kPagesDirectoryName);
-  storage::DatabaseCopyTarget target(file_system_, directory_ / kPageDeltaDirectoryName, session.copy_id, session.base);
+  storage::DatabaseCopyTarget target(file_system_, directory_ / kPageDeltaDirectoryName, session.copy_id,
+                                     session.base);
   return receive_state(target, options);
 }
 
-storage::CheckpointMetadata SnapshotReceiver::receive_state(storage::DatabaseCopyTarget& target, const Options& options) {
+storage::CheckpointMetadata SnapshotReceiver::receive_state(storage::DatabaseCopyTarget& target,
+                                                            const Options& options) {
   // File names identify contents only within one session.
   if (target.get_next_sequence_number() == 0) fs::remove_all(get_records_path());
   fs::create_directory(get_records_path());
@@ -57,8 +59,10 @@ storage::CheckpointMetadata SnapshotReceiver::receive_state(storage::DatabaseCop
     min_index_ = std::max(min_index_, options.get_final_min_index());
     if (manifest.metadata.position.index < min_index_) continue;
     if (options.on_damaged_pages && !target.get_damaged_pages().is_empty()) {
-      options.on_damaged_pages({manifest.checkpoint_number, manifest.metadata,
-                                {manifest.page_count, storage::PageSet::deserialize(manifest.free_pages)}}, target);
+      options.on_damaged_pages({manifest.checkpoint_number,
+                                manifest.metadata,
+                                {manifest.page_count, storage::PageSet::deserialize(manifest.free_pages)}},
+                               target);
     }
     if (!target.write_chunk(last_chunk)) continue;
     file_system_.flush_directory(directory_);
@@ -86,9 +90,9 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
     // The master trims its log up to its own checkpoint, which may be later than the source's.
     client_.report_needed_log(spooled_index.value_or(min_index_));
     if (chunk && chunk->manifest) {
- receive_free_pages(*chunk->manifest, free_page_bytes);
- return std::move(*chunk);
-}
+      receive_free_pages(*chunk->manifest, free_page_bytes);
+      return std::move(*chunk);
+    }
     if (chunk) {
       if (!chunk->damaged_pages.empty() && !client_.accepts_damaged_pages()) {
         throw DamagedSourceError(

@@ -5,8 +5,8 @@
 namespace quorate::node {
 
 // Copies a peer's state, or a delta of it, into a directory, in constant memory. Its pages and records are at
-// one checkpoint. A transfer that breaks off resumes where it stopped, also after a restart, if the source is the
-// same.
+// one checkpoint. A transfer that breaks off resumes where it stopped, also after a restart, if the source is
+// the same.
 class SnapshotReceiver {
  public:
   struct Options {
@@ -16,7 +16,8 @@ class SnapshotReceiver {
     // Called when the copy could end. If it returns a later index, the copy goes on to that.
     std::function<Index()> get_final_min_index = [] { return Index(); };
     // Called last, if the source has sent damaged pages. It may restore them, or throw.
-    std::function<void(const storage::DatabaseFile::Checkpoint&, storage::DatabaseCopyTarget&)> on_damaged_pages;
+    std::function<void(const storage::DatabaseFile::Checkpoint&, storage::DatabaseCopyTarget&)>
+        on_damaged_pages;
   };
 
   // The copy's checkpoint will be at or above `min_index`.
@@ -24,12 +25,13 @@ class SnapshotReceiver {
                    Index min_index)
       : client_(client), file_system_(file_system), directory_(std::move(directory)), min_index_(min_index) {}
 
-  // Each blocks until the result is complete and durable, and returns its checkpoint. The caller then closes the
-  // client's session. They throw TransferError or StorageError.
+  // Each blocks until the result is complete and durable, and returns its checkpoint. The caller then closes
+  // the client's session. They throw TransferError or StorageError.
   storage::CheckpointMetadata receive_snapshot(const Options& options);
   storage::CheckpointMetadata receive_snapshot();
   // Writes a state_delta.h. `session` is the client's, and has no pages left to compare.
-  storage::CheckpointMetadata receive_delta(const snapshot_protocol::OpenDelta::Session& session, const Options& options);
+  storage::CheckpointMetadata receive_delta(const snapshot_protocol::OpenDelta::Session& session,
+                                            const Options& options);
   // Like receive_snapshot, but without the records, and without resuming.
   void receive_page_store();
 

@@ -31,15 +31,19 @@ bool can_resume_delta(const protocol::DeltaBase& session_base, const protocol::D
   return encode(session_base) == encode(base);
 }
 
-// The receiver checks the history of the last chunk itself. Until then, this node's checkpoint may be the older.
+// The receiver checks the history of the last chunk itself. Until then, this node's checkpoint may be the
+// older.
 bool can_use_summaries(const storage::CheckpointMetadata& own, const storage::CheckpointMetadata& base) {
   return storage::is_page_ancestor(base, own) || storage::is_page_ancestor(own, base);
 }
 
 }  // namespace
 
-SnapshotSource::Session::Session(storage::PageStore& store, fs::path path, std::optional<protocol::DeltaBase> base)
-    : pages(store, protocol::kChunkBytes, base.has_value(), path.string() + ".spool"), delta_base(std::move(base)), export_path(std::move(path)) {}
+SnapshotSource::Session::Session(storage::PageStore& store, fs::path path,
+                                 std::optional<protocol::DeltaBase> base)
+    : pages(store, protocol::kChunkBytes, base.has_value(), path.string() + ".spool"),
+      delta_base(std::move(base)),
+      export_path(std::move(path)) {}
 
 SnapshotSource::Session::~Session() {
   std::error_code ignored;  // The next start removes what is left.
@@ -64,7 +68,8 @@ std::string SnapshotSource::answer_request(NodeId peer, std::string_view encoded
         const bool is_allowed = boost::mp11::mp_contains<protocol::BackupRequests, Body>::value ||
                                 !transport::has_only_backup_key(peer);
         return encode(is_allowed ? answer_peer(peer, request.copy_id, body) : std::nullopt);
-      }, request.body));
+      },
+      request.body));
 }
 
 void SnapshotSource::close_idle_sessions() {
@@ -78,7 +83,8 @@ void SnapshotSource::close_idle_sessions() {
   });
 }
 
-SnapshotSource::Session& SnapshotSource::add_session(NodeId peer, std::optional<protocol::DeltaBase> delta_base) {
+SnapshotSource::Session& SnapshotSource::add_session(NodeId peer,
+                                                     std::optional<protocol::DeltaBase> delta_base) {
   sessions_.erase(peer);
   const fs::path export_path = directory_.get_outgoing_path() / std::to_string(peer.value);
   return sessions_.try_emplace(peer, replica_.get_pages(), export_path, std::move(delta_base)).first->second;
@@ -106,8 +112,10 @@ std::optional<protocol::OpenDelta::Reply> SnapshotSource::answer_peer(NodeId pee
     added_pages.insert({range.begin, std::min(range.end, end)});
   session->pages.add_pages(added_pages);
   const protocol::DeltaBase& base = *session->delta_base;
-  return protocol::OpenDelta::Session{session->pages.get_copy_id(), {base.checkpoint, base.fixed_checkpoint_number},
-                                      session->next_compared_page, session->pages.get_remaining_bytes()};
+  return protocol::OpenDelta::Session{session->pages.get_copy_id(),
+                                      {base.checkpoint, base.fixed_checkpoint_number},
+                                      session->next_compared_page,
+                                      session->pages.get_remaining_bytes()};
 }
 
 // Returns null if only a full copy serves `base`, and then keeps a session for one.
@@ -131,11 +139,13 @@ SnapshotSource::Session* SnapshotSource::start_delta(NodeId peer, protocol::Delt
   if (!base.fixed_checkpoint_number) return nullptr;
   Session& session = add_session(peer, base);
   const storage::PageNumber page_count = file.get_checkpoint()->layout.page_count;
-  if (base.page_count < page_count) session.pages.add_pages(storage::PageSet({{base.page_count + 1, page_count + 1}}));
+  if (base.page_count < page_count)
+    session.pages.add_pages(storage::PageSet({{base.page_count + 1, page_count + 1}}));
   return &session;
 }
 
-std::optional<storage::DonatedPages> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::DonatePages& request) {
+std::optional<storage::DonatedPages> SnapshotSource::answer_peer(NodeId, uint64_t,
+                                                                 const protocol::DonatePages& request) {
   std::vector<storage::PageNumber> numbers = request.numbers;
   std::erase_if(numbers, [damage = storage::get_damage()](storage::PageNumber number) {
     return damage.differing_pages.contains(number);
@@ -145,7 +155,8 @@ std::optional<storage::DonatedPages> SnapshotSource::answer_peer(NodeId, uint64_
 
 std::optional<std::vector<storage::PageNumber>> SnapshotSource::answer_peer(
     NodeId, uint64_t, const protocol::FindUnchangedPages& request) {
-  return storage::find_unchanged_pages(replica_.get_pages().get_file(), request.earlier_checkpoint, request.numbers);
+  return storage::find_unchanged_pages(replica_.get_pages().get_file(), request.earlier_checkpoint,
+                                       request.numbers);
 }
 
 std::optional<protocol::SourceState> SnapshotSource::answer_peer(NodeId, uint64_t,
@@ -180,7 +191,8 @@ std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const prot
   storage::PageStore& pages = replica_.get_pages();
   const auto checkpoint = pages.get_file().get_checkpoint();
   if (request.base && can_use_summaries(checkpoint->metadata, *request.base)) {
-    if (const auto page_count = storage::estimate_pages_written_after(checkpoint->summaries, request.base->position.index))
+    if (const auto page_count =
+            storage::estimate_pages_written_after(checkpoint->summaries, request.base->position.index))
       return std::min(*page_count * storage::kPageBytes, pages.get_file_bytes()) + pages.get_dirty_bytes();
   }
   return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_request_bytes();
@@ -256,7 +268,8 @@ std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
   if (!session.pages.can_read_chunk(request.sequence_number)) return {{.is_in_window = false}};
   std::optional<storage::DatabaseChunk> chunk =
       session.pages.read_chunk(request.sequence_number, [&](const storage::CheckpointMetadata& checkpoint) {
-        if (checkpoint.position.index >= request.min_index && export_records(session, checkpoint)) return true;
+        if (checkpoint.position.index >= request.min_index && export_records(session, checkpoint))
+          return true;
         replica_.get_checkpointer().request_checkpoint();
         return false;
       });
@@ -276,7 +289,8 @@ std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
   return reply;
 }
 
-std::optional<std::string> SnapshotSource::handle_operation(Session& session, const protocol::ReadFreePages& request) {
+std::optional<std::string> SnapshotSource::handle_operation(Session& session,
+                                                            const protocol::ReadFreePages& request) {
   const std::optional<storage::CheckpointManifest>& manifest = session.last_manifest;
   if (!manifest || manifest->checkpoint_number != request.checkpoint_number ||
       request.offset >= manifest->free_pages.size())
@@ -284,9 +298,11 @@ std::optional<std::string> SnapshotSource::handle_operation(Session& session, co
   return manifest->free_pages.substr(request.offset, protocol::kChunkBytes);
 }
 
-std::optional<bool> SnapshotSource::handle_operation(Session& session, const protocol::ComparePages& request) {
+std::optional<bool> SnapshotSource::handle_operation(Session& session,
+                                                     const protocol::ComparePages& request) {
   if (request.first_number > session.next_compared_page) return std::nullopt;
-  const storage::PageRange range{request.first_number, static_cast<storage::PageNumber>(request.first_number + request.hashes.size())};
+  const storage::PageRange range{
+      request.first_number, static_cast<storage::PageNumber>(request.first_number + request.hashes.size())};
   const std::vector<uint64_t> hashes = storage::hash_stored_pages(replica_.get_pages().get_file(), range);
   storage::PageSet differing_pages;
   for (size_t offset = 0; offset < hashes.size(); ++offset) {
@@ -332,7 +348,8 @@ std::optional<std::vector<protocol::RecordFile>> SnapshotSource::handle_operatio
     Session& session, const protocol::ExportRecords& request) {
   if (!request.index && !export_records(session, replica_.get_pages().get_checkpoint_metadata()))
     return std::vector<protocol::RecordFile>();
-  if (session.is_export_damaged || (request.index && request.index != session.exported_index)) return std::nullopt;
+  if (session.is_export_damaged || (request.index && request.index != session.exported_index))
+    return std::nullopt;
   std::vector<protocol::RecordFile> files;
   for (const fs::directory_entry& entry : fs::directory_iterator(session.export_path)) {
     files.push_back({entry.path().filename(), entry.file_size()});

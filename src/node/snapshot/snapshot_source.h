@@ -29,7 +29,8 @@ class SnapshotSource {
         log_(log),
         directory_(directory),
         reads_(reads),
-        visit_core_(std::move(visit_core)), start_verification_(std::move(start_verification)) {}
+        visit_core_(std::move(visit_core)),
+        start_verification_(std::move(start_verification)) {}
 
   // Throws DecodeError.
   std::string answer_request(NodeId peer, std::string_view encoded_request);
@@ -38,7 +39,8 @@ class SnapshotSource {
 
  private:
   struct Session {
-    Session(storage::PageStore& store, std::filesystem::path path, std::optional<snapshot_protocol::DeltaBase> base);
+    Session(storage::PageStore& store, std::filesystem::path path,
+            std::optional<snapshot_protocol::DeltaBase> base);
     ~Session();
 
     storage::SpooledCopySource pages;
@@ -62,9 +64,12 @@ class SnapshotSource {
   template <typename Body>
   std::optional<typename Body::Reply> answer_peer(NodeId peer, uint64_t copy_id, const Body& request);
   std::optional<uint64_t> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::Open& request);
-  std::optional<snapshot_protocol::OpenDelta::Reply> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::OpenDelta& request);
-  std::optional<storage::DonatedPages> answer_peer(NodeId, uint64_t, const snapshot_protocol::DonatePages& request);
-  std::optional<std::vector<storage::PageNumber>> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindUnchangedPages& request);
+  std::optional<snapshot_protocol::OpenDelta::Reply> answer_peer(NodeId peer, uint64_t,
+                                                                 const snapshot_protocol::OpenDelta& request);
+  std::optional<storage::DonatedPages> answer_peer(NodeId, uint64_t,
+                                                   const snapshot_protocol::DonatePages& request);
+  std::optional<std::vector<storage::PageNumber>> answer_peer(
+      NodeId, uint64_t, const snapshot_protocol::FindUnchangedPages& request);
   std::optional<snapshot_protocol::SourceState> answer_peer(NodeId, uint64_t,
                                                             const snapshot_protocol::Describe&);
   std::optional<snapshot_protocol::ReadLog::Reply> answer_peer(NodeId, uint64_t,
@@ -75,8 +80,10 @@ class SnapshotSource {
   std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::RetainLog& request);
   std::optional<Index> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::PollReadIndex& request);
   std::optional<TailReport> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindTail& request);
-  std::optional<consensus::OperatorReply> answer_peer(NodeId, uint64_t, const snapshot_protocol::RunOperatorAction& request);
-  std::optional<snapshot_protocol::HashState::Reply> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::HashState& request) {
+  std::optional<consensus::OperatorReply> answer_peer(NodeId, uint64_t,
+                                                      const snapshot_protocol::RunOperatorAction& request);
+  std::optional<snapshot_protocol::HashState::Reply> answer_peer(
+      NodeId peer, uint64_t, const snapshot_protocol::HashState& request) {
     return hasher_.poll_job(peer, request);
   }
   std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::StartVerification& request) {
@@ -94,7 +101,8 @@ class SnapshotSource {
   std::optional<std::vector<snapshot_protocol::RecordFile>> handle_operation(
       Session& session, const snapshot_protocol::ExportRecords& request);
   std::optional<bool> handle_operation(Session& session, const snapshot_protocol::ComparePages& request);
-  static std::optional<std::string> handle_operation(Session& session, const snapshot_protocol::ReadFreePages& request);
+  static std::optional<std::string> handle_operation(Session& session,
+                                                     const snapshot_protocol::ReadFreePages& request);
   std::optional<std::string> handle_operation(Session& session,
                                               const snapshot_protocol::ReadRecordFile& request);
   static std::optional<bool> handle_operation(Session& session, const snapshot_protocol::Close&);

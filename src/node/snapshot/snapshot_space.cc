@@ -36,7 +36,8 @@ uint64_t SnapshotSpace::measure_usable_bytes() const {
 
 void SnapshotSpace::check_free_space(uint64_t further_bytes) {
   if (get_free_bytes() >= kMinFreeBytes + further_bytes) return;
-  min_required_bytes_ = count_allocated_bytes(directory_.get_incoming_path()) + kMinFreeBytes + std::max(further_bytes, get_free_bytes());
+  min_required_bytes_ = count_allocated_bytes(directory_.get_incoming_path()) + kMinFreeBytes +
+                        std::max(further_bytes, get_free_bytes());
   throw TransferError("the disk is almost full");
 }
 

@@ -54,7 +54,8 @@ std::optional<CheckpointMetadata> SnapshotTransfer::receive_delta() {
   const CheckpointMetadata result = prepare_receiver().receive_delta(
       *session,
       {.get_final_min_index = [this] { return parts_.replica.get_checkpointer().suspend_checkpoints(); },
-       .on_damaged_pages = [this](const auto& checkpoint, auto& target) {
+       .on_damaged_pages =
+           [this](const auto& checkpoint, auto& target) {
              check_no_intact_copy(restore_damaged_pages(checkpoint, target));
            }});
   if (const CheckpointMetadata own = pages.get_checkpoint_metadata();
@@ -70,7 +71,8 @@ std::optional<CheckpointMetadata> SnapshotTransfer::receive_delta() {
 protocol::OpenDelta SnapshotTransfer::make_delta_request() {
   execution::Replica& replica = parts_.replica;
   // A stalled node's latest pages may be the only intact copies, and its file can then be compared.
-  const bool is_file_fixed = options_.is_stalled && wait_for_checkpoint(replica, replica.get_applied_index()) &&
+  const bool is_file_fixed = options_.is_stalled &&
+                             wait_for_checkpoint(replica, replica.get_applied_index()) &&
                              wait_for_checkpoint(replica, replica.get_checkpointer().suspend_checkpoints());
   const auto checkpoint = replica.get_pages().get_file().get_checkpoint();
   storage::Damage damage = storage::get_damage();
@@ -93,11 +95,13 @@ void SnapshotTransfer::compare_pages(PageNumber first_number, PageNumber page_co
   std::future<std::string> reply;
   BytePacer pacer;
   for (PageNumber begin = first_number; begin <= page_count; begin += kPagesPerComparison) {
-    protocol::ComparePages request{begin, storage::hash_stored_pages(parts_.replica.get_pages().get_file(),
-                                                {begin, std::min(begin + kPagesPerComparison, page_count + 1)})};
+    protocol::ComparePages request{
+        begin, storage::hash_stored_pages(parts_.replica.get_pages().get_file(),
+                                          {begin, std::min(begin + kPagesPerComparison, page_count + 1)})};
     if (reply.valid()) client_.wait_for_reply<protocol::ComparePages>(std::move(reply));
     client_.report_needed_log(options_.min_index);
-    std::this_thread::sleep_for(pacer.add_bytes(request.hashes.size() * storage::kPageBytes, kComparedBytesPerSecond));
+    std::this_thread::sleep_for(
+        pacer.add_bytes(request.hashes.size() * storage::kPageBytes, kComparedBytesPerSecond));
     reply = client_.send_request(std::move(request));
   }
   client_.wait_for_reply<protocol::ComparePages>(std::move(reply));
@@ -110,7 +114,8 @@ CheckpointMetadata SnapshotTransfer::receive_full_copy() {
   CheckpointMetadata result = prepare_receiver().receive_snapshot(
       {.prefetches_records = options_.prefetches_records,
        .on_damaged_pages = [&](const auto& checkpoint, auto& target) {
-         const std::optional<PageNumber> number = restore_damaged_pages(checkpoint, target).find_at_or_after(0);
+         const std::optional<PageNumber> number =
+             restore_damaged_pages(checkpoint, target).find_at_or_after(0);
          if (number && !options_.accepts_loss) throw_damaged_page(*number);
          has_loss |= number.has_value();
        }});
@@ -128,19 +133,22 @@ SnapshotReceiver SnapshotTransfer::prepare_receiver() const {
   const DataDirectory& directory = parts_.directory;
   FileSystem& file_system = directory.get_file_system();
   file_system.create_directory(directory.get_incoming_path());
-  write_checked_file(file_system, get_source_path(directory), kSourceFileVersion, encode(client_.get_source()));
+  write_checked_file(file_system, get_source_path(directory), kSourceFileVersion,
+                     encode(client_.get_source()));
   return {client_, file_system, directory.get_incoming_path(), options_.min_index};
 }
 
 // Returns the pages that stay damaged. The source itself may have repaired some meanwhile.
 PageSet SnapshotTransfer::restore_damaged_pages(const storage::DatabaseFile::Checkpoint& checkpoint,
                                                 storage::DatabaseCopyTarget& target) {
-  spdlog::warn("the source has {} damaged pages; asking all nodes for them", target.get_damaged_pages().get_page_count());
+  spdlog::warn("the source has {} damaged pages; asking all nodes for them",
+               target.get_damaged_pages().get_page_count());
   std::vector<NodeId> donor_ids = parts_.list_peers();
   donor_ids.push_back(RpcEndpoint::kSelf);
   PageSet unrestored_pages;
   for (std::vector<PageNumber> numbers{0};
-       !(numbers = target.get_damaged_pages().list_pages(numbers.back() + 1, kMaxFetchedPageCount)).empty();) {
+       !(numbers = target.get_damaged_pages().list_pages(numbers.back() + 1, kMaxFetchedPageCount))
+            .empty();) {
     std::vector<PageNumber> used_numbers;
     std::ranges::copy_if(numbers, std::back_inserter(used_numbers),
                          [&](PageNumber number) { return checkpoint.layout.is_in_use(number); });
@@ -169,9 +177,11 @@ void SnapshotTransfer::check_no_intact_copy(const PageSet& damaged_pages) const 
 bool wait_for_checkpoint(execution::Replica& replica, Index index) {
   execution::Checkpointer& checkpointer = replica.get_checkpointer();
   std::pair<Index, double> progress;
-  for (TimePoint deadline; checkpointer.get_checkpoint_index() < index; std::this_thread::sleep_for(kCheckpointPollInterval)) {
+  for (TimePoint deadline; checkpointer.get_checkpoint_index() < index;
+       std::this_thread::sleep_for(kCheckpointPollInterval)) {
     checkpointer.request_checkpoint();
-    const std::pair latest_progress(checkpointer.get_checkpoint_index(), replica.get_pages().get_checkpoint_progress());
+    const std::pair latest_progress(checkpointer.get_checkpoint_index(),
+                                    replica.get_pages().get_checkpoint_progress());
     if (std::exchange(progress, latest_progress) != latest_progress || deadline == TimePoint())
       deadline = Clock::now() + kMaxCheckpointStall;
     if (Clock::now() > deadline) return false;
@@ -181,7 +191,8 @@ bool wait_for_checkpoint(execution::Replica& replica, Index index) {
 
 std::optional<NodeId> read_previous_source(const DataDirectory& directory) {
   try {
-    const auto stored = read_checked_file(directory.get_file_system(), get_source_path(directory), kSourceFileVersion);
+    const auto stored =
+        read_checked_file(directory.get_file_system(), get_source_path(directory), kSourceFileVersion);
     return stored ? std::optional(decode<NodeId>(*stored)) : std::nullopt;
   } catch (const CorruptionError&) {
     return std::nullopt;  // The next transfer replaces the file.

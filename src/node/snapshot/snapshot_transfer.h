@@ -10,7 +10,8 @@ namespace quorate::node {
 // The disk cannot hold what the source would send.
 class NoSpaceError : public TransferError {
  public:
-  explicit NoSpaceError(uint64_t required_bytes) : TransferError("the disk lacks space"), required_bytes(required_bytes) {}
+  explicit NoSpaceError(uint64_t required_bytes)
+      : TransferError("the disk lacks space"), required_bytes(required_bytes) {}
 
   uint64_t required_bytes;
 };
@@ -44,9 +45,9 @@ class SnapshotTransfer {
   SnapshotTransfer(const SnapshotTransfer&) = delete;
   ~SnapshotTransfer() { parts_.replica.get_checkpointer().resume_checkpoints(); }
 
-  // Receives only what this node's checkpoint lacks, and its damaged pages. Returns nullopt if the source has no
-  // such delta, or a full copy needs less space. Throws DamagedSourceError instead of replacing an intact page
-  // with a damaged one.
+  // Receives only what this node's checkpoint lacks, and its damaged pages. Returns nullopt if the source has
+  // no such delta, or a full copy needs less space. Throws DamagedSourceError instead of replacing an intact
+  // page with a damaged one.
   std::optional<storage::CheckpointMetadata> receive_delta();
   storage::CheckpointMetadata receive_full_copy();
 

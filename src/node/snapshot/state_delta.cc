@@ -45,7 +45,8 @@ void complete_state_delta(const fs::path& directory, const fs::path& base_direct
   const fs::path pages_path = directory / execution::kPagesDirectoryName;
   if (!file_system.has_file(pages_path)) {
     const fs::path base_pages_path = base_directory / execution::kPagesDirectoryName;
-    const std::optional<storage::CheckpointManifest> base = storage::read_manifest(file_system, base_pages_path);
+    const std::optional<storage::CheckpointManifest> base =
+        storage::read_manifest(file_system, base_pages_path);
     if (!base) throw CorruptionError(fmt::format("{} has no checkpoint", base_pages_path.string()));
     complete_records(directory, base_directory, base->metadata.position.index);
     storage::apply_page_delta(file_system, directory / kPageDeltaDirectoryName, base_pages_path);

@@ -1,5 +1,5 @@
-// A state directory that has only what an earlier state lacks: a page delta instead of the pages, and the records
-// as a store or as a delta. Catch-up, repair and incremental backups all use it.
+// A state directory that has only what an earlier state lacks: a page delta instead of the pages, and the
+// records as a store or as a delta. Catch-up, repair and incremental backups all use it.
 #pragma once
 
 #include <filesystem>
@@ -10,11 +10,13 @@ constexpr const char* kPageDeltaDirectoryName = "page_delta";
 
 bool is_state_delta(const std::filesystem::path& directory);
 
-// Turns the delta in `directory` into a whole state. That takes the pages out of `base_directory`, which is on
-// the same file system and which no process has open. After a crash, call it again while is_state_delta holds.
+// Turns the delta in `directory` into a whole state. That takes the pages out of `base_directory`, which is
+// on the same file system and which no process has open. After a crash, call it again while is_state_delta
+// holds.
 //
 // Throws StorageError. After a CorruptionError the delta is of no use, and the base is as apply_page_delta
 // leaves it.
-void complete_state_delta(const std::filesystem::path& directory, const std::filesystem::path& base_directory);
+void complete_state_delta(const std::filesystem::path& directory,
+                          const std::filesystem::path& base_directory);
 
 }  // namespace quorate::node

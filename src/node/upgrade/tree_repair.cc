@@ -75,7 +75,8 @@ class PageRepair {
     for (const auto& [number, source] : sources_) written.push_back(number);
     const storage::CheckpointPlan plan =
         plan_checkpoint(checkpoint_->layout, written, list_freed_pages(), [](PageNumber) { return false; });
-    target_.commit_checkpoint(checkpoint_->metadata, plan,
+    target_.commit_checkpoint(
+        checkpoint_->metadata, plan,
         [this](PageNumber number, PageSpan output) { format_page(number, output); }, storage::skip_pacing);
     target_.apply_journal(storage::skip_pacing);
     return damaged_page_count_;
@@ -154,7 +155,8 @@ class PageRepair {
 };
 
 // Returns the root page of each table and index by name, or nullopt if the schema is damaged.
-std::optional<std::map<std::string, storage::PageNumber>> read_roots(const std::filesystem::path& pages_directory) {
+std::optional<std::map<std::string, storage::PageNumber>> read_roots(
+    const std::filesystem::path& pages_directory) {
   std::map<std::string, storage::PageNumber> roots;
   const auto add_row = [](void* context, int /*column_count*/, char** values, char** /*names*/) {
     (*static_cast<decltype(roots)*>(context))[values[0]] = std::stoul(values[1]);
@@ -173,7 +175,8 @@ std::optional<std::map<std::string, storage::PageNumber>> read_roots(const std::
 
 }  // namespace
 
-bool replace_damaged_pages(const std::filesystem::path& directory, const std::filesystem::path& donor_directory) {
+bool replace_damaged_pages(const std::filesystem::path& directory,
+                           const std::filesystem::path& donor_directory) {
   const std::filesystem::path target_path = directory / execution::kPagesDirectoryName;
   const std::filesystem::path donor_path = donor_directory / execution::kPagesDirectoryName;
   DatabaseFile target(get_posix_file_system(), target_path);

@@ -11,7 +11,8 @@ class BytePacer {
  public:
   // Call it once for each step. Returns how long to wait before the next.
   Duration add_bytes(uint64_t byte_count, uint64_t bytes_per_second) {
-    const std::chrono::duration<double> interval(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
+    const std::chrono::duration<double> interval(static_cast<double>(byte_count) /
+                                                 static_cast<double>(bytes_per_second));
     const TimePoint now = Clock::now();
     step_time_ = std::max(now, step_time_ + std::chrono::duration_cast<Duration>(interval));
     return step_time_ - now;

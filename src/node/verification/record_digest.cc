@@ -23,7 +23,8 @@ std::string_view describe_record_kind(char kind) {
   }
 }
 
-std::vector<NamedDigest> hash_sorted_records(const storage::RecordReader& reader, const std::function<void(size_t)>& pace) {
+std::vector<NamedDigest> hash_sorted_records(const storage::RecordReader& reader,
+                                             const std::function<void(size_t)>& pace) {
   std::map<std::string_view, PartHasher> parts;
   for (char kind = '!'; kind <= '~'; ++kind) {
     const std::string end(1, static_cast<char>(kind + 1));
@@ -46,8 +47,10 @@ std::vector<NamedDigest> hash_sorted_records(const storage::RecordReader& reader
 
 }  // namespace
 
-std::vector<NamedDigest> compute_record_digests(const storage::RecordStore& store, std::shared_ptr<const storage::RecordReader> snapshot,
-                                                Index index, int64_t request_horizon_ms, const std::function<void(size_t)>& pace) {
+std::vector<NamedDigest> compute_record_digests(const storage::RecordStore& store,
+                                                std::shared_ptr<const storage::RecordReader> snapshot,
+                                                Index index, int64_t request_horizon_ms,
+                                                const std::function<void(size_t)>& pace) {
   std::vector<NamedDigest> digests = hash_sorted_records(*std::exchange(snapshot, nullptr), pace);
   // Nodes store request IDs in different orders, so this adds up the digests of the records.
   sql::Hasher hasher;

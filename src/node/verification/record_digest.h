@@ -34,10 +34,13 @@ class PartHasher {
   uint64_t item_count_ = 0;
 };
 
-// Returns a digest for each part that has records at `index`, in constant memory. `snapshot` is `store` at that
-// index, and is released early. Skips the request IDs from before `request_horizon_ms`, which each node removes at
-// its own time. `pace` gets the byte count of each read, and may sleep or throw. Throws StorageError.
-std::vector<NamedDigest> compute_record_digests(const storage::RecordStore& store, std::shared_ptr<const storage::RecordReader> snapshot,
-                                                Index index, int64_t request_horizon_ms, const std::function<void(size_t)>& pace);
+// Returns a digest for each part that has records at `index`, in constant memory. `snapshot` is `store` at
+// that index, and is released early. Skips the request IDs from before `request_horizon_ms`, which each node
+// removes at its own time. `pace` gets the byte count of each read, and may sleep or throw. Throws
+// StorageError.
+std::vector<NamedDigest> compute_record_digests(const storage::RecordStore& store,
+                                                std::shared_ptr<const storage::RecordReader> snapshot,
+                                                Index index, int64_t request_horizon_ms,
+                                                const std::function<void(size_t)>& pace);
 
 }  // namespace quorate::node

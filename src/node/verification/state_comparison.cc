@@ -16,12 +16,14 @@ constexpr int kMaxFailedAttemptCount = 3;
 constexpr Duration kMinPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
 constexpr Duration kMaxIndexWait = std::chrono::milliseconds(300);
-const SnapshotClient::Options kClientOptions{.reply_timeout = std::chrono::seconds(5), .counts_received_bytes = false};
+const SnapshotClient::Options kClientOptions{.reply_timeout = std::chrono::seconds(5),
+                                             .counts_received_bytes = false};
 
 bool has_different_positions(const StateHashes& hashes) {
   std::optional<LogPosition> position;
   return std::ranges::any_of(std::views::values(hashes), [&](const Reply& reply) {
-    return reply.position && std::exchange(position, reply.position).value_or(*reply.position) != reply.position;
+    return reply.position &&
+           std::exchange(position, reply.position).value_or(*reply.position) != reply.position;
   });
 }
 
@@ -65,7 +67,8 @@ void find_record_dissents(const StateHashes& hashes, std::map<NodeId, Dissent>& 
     std::vector<std::pair<NodeId, PartDigest>> values;
     for (const auto& [id, reply] : hashes) {
       const auto found = std::ranges::find(reply.record_digests, part, &NamedDigest::part);
-      if (reply.error.empty()) values.emplace_back(id, found != reply.record_digests.end() ? found->digest : PartDigest());
+      if (reply.error.empty())
+        values.emplace_back(id, found != reply.record_digests.end() ? found->digest : PartDigest());
     }
     visit_minority(values, [&](NodeId id, bool is_outvoted) {
       dissents[id].record_parts.push_back(part);
@@ -82,7 +85,8 @@ StateHashes StateSampler::collect_hashes(std::span<const NodeId> ids, const prot
   StateHashes hashes;
   for (int attempt_count = 0, failure_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     const Index min_index = find_latest_index(ids) + index_margin_;
-    hashes = run_jobs(ids, {std::uniform_int_distribution<uint64_t>()(random), min_index, part, max_bytes_per_second});
+    hashes = run_jobs(
+        ids, {std::uniform_int_distribution<uint64_t>()(random), min_index, part, max_bytes_per_second});
     if (has_different_positions(hashes)) {
       for (const Reply& reply : std::views::values(hashes)) {
         if (reply.position) index_margin_ = std::max(index_margin_, reply.position->index - min_index);
@@ -90,7 +94,8 @@ StateHashes StateSampler::collect_hashes(std::span<const NodeId> ids, const prot
       index_margin_ = 2 * index_margin_ + 1;
       continue;
     }
-    if (std::ranges::none_of(std::views::values(hashes), [](const Reply& reply) { return reply.position.has_value(); }))
+    if (std::ranges::none_of(std::views::values(hashes),
+                             [](const Reply& reply) { return reply.position.has_value(); }))
       index_margin_ = 0;  // The writes have ended.
     if (std::ranges::all_of(std::views::values(hashes), &std::string::empty, &Reply::error) ||
         ++failure_count == kMaxFailedAttemptCount)
@@ -104,11 +109,14 @@ StateHashes StateSampler::collect_hashes(std::span<const NodeId> ids, const prot
 
 Index StateSampler::find_latest_index(std::span<const NodeId> ids) {
   std::vector<std::future<std::string>> replies;
-  for (const NodeId id : ids) replies.push_back(make_client_(id, kClientOptions).send_request(protocol::Describe{}));
+  for (const NodeId id : ids)
+    replies.push_back(make_client_(id, kClientOptions).send_request(protocol::Describe{}));
   Index index;
   for (auto reply = replies.begin(); const NodeId id : ids) {
     try {
-      index = std::max(index, make_client_(id, kClientOptions).wait_for_reply<protocol::Describe>(std::move(*reply++)).commit_index);
+      index = std::max(index, make_client_(id, kClientOptions)
+                                  .wait_for_reply<protocol::Describe>(std::move(*reply++))
+                                  .commit_index);
     } catch (const TransferError&) {
       continue;  // Its job fails too.
     }
@@ -123,7 +131,8 @@ StateHashes StateSampler::run_jobs(std::span<const NodeId> ids, const protocol::
   for (bool has_position = false;;) {
     std::map<NodeId, std::future<std::string>> replies;
     for (const NodeId id : ids) {
-      if (!hashes[id].is_finished) replies.emplace(id, make_client_(id, kClientOptions).send_request(request));
+      if (!hashes[id].is_finished)
+        replies.emplace(id, make_client_(id, kClientOptions).send_request(request));
     }
     for (auto& [id, reply] : replies) {
       try {
@@ -131,10 +140,12 @@ StateHashes StateSampler::run_jobs(std::span<const NodeId> ids, const protocol::
       } catch (const TransferError& error) {
         hashes[id] = {.is_finished = true, .error = error.what()};
       }
-      if (hashes[id].position && !std::exchange(has_position, true) && Clock::now() - started_at > kMaxIndexWait)
+      if (hashes[id].position && !std::exchange(has_position, true) &&
+          Clock::now() - started_at > kMaxIndexWait)
         index_margin_ /= 2;
     }
-    if (has_different_positions(hashes) || std::ranges::all_of(std::views::values(hashes), &Reply::is_finished))
+    if (has_different_positions(hashes) ||
+        std::ranges::all_of(std::views::values(hashes), &Reply::is_finished))
       return hashes;
     wait_(std::clamp((Clock::now() - started_at) / 4, kMinPollInterval, kMaxPollInterval));
   }
@@ -145,7 +156,8 @@ std::map<NodeId, Dissent> find_dissents(const StateHashes& hashes, const protoco
   if (!part) find_record_dissents(hashes, dissents);
   std::set<storage::LayoutId> layout_ids;
   for (const Reply& reply : std::views::values(hashes)) {
-    if (part && layout_ids.insert(reply.layout_id).second) find_page_dissents(hashes, reply.layout_id, *part, dissents);
+    if (part && layout_ids.insert(reply.layout_id).second)
+      find_page_dissents(hashes, reply.layout_id, *part, dissents);
   }
   return dissents;
 }

@@ -1,5 +1,5 @@
-// Compares a part of the replicas' states while they run. The nodes hash it at one log index, which they reach
-// within moments, so that needs no copy and no long snapshot.
+// Compares a part of the replicas' states while they run. The nodes hash it at one log index, which they
+// reach within moments, so that needs no copy and no long snapshot.
 #pragma once
 
 #include <map>
@@ -21,7 +21,8 @@ class StateSampler {
       : make_client_(std::move(make_client)), wait_(std::move(wait)) {}
 
   // Blocks. A node that does not answer, or keeps missing the index, gets an error.
-  StateHashes collect_hashes(std::span<const NodeId> ids, const snapshot_protocol::StatePart& part, uint64_t max_bytes_per_second);
+  StateHashes collect_hashes(std::span<const NodeId> ids, const snapshot_protocol::StatePart& part,
+                             uint64_t max_bytes_per_second);
 
  private:
   Index find_latest_index(std::span<const NodeId> ids);
@@ -29,7 +30,8 @@ class StateSampler {
 
   const ClientFactory make_client_;
   const std::function<void(Duration)> wait_;
-  uint64_t index_margin_ = 0;  // How far ahead an index must be, so that no node has passed it when it is asked.
+  uint64_t index_margin_ =
+      0;  // How far ahead an index must be, so that no node has passed it when it is asked.
 };
 
 // What a node has that most of the comparable nodes do not.
@@ -41,7 +43,8 @@ struct Dissent {
   bool has_outvoted_records = false;
 };
 
-// Pages are compared only among the nodes of one layout. Returns nothing for a node that agrees with a majority.
+// Pages are compared only among the nodes of one layout. Returns nothing for a node that agrees with a
+// majority.
 std::map<NodeId, Dissent> find_dissents(const StateHashes& hashes, const snapshot_protocol::StatePart& part);
 
 }  // namespace quorate::node

@@ -76,11 +76,13 @@ class StateHasher::Job {
       result.page_hashes = std::move(hashes).value_or(std::vector<uint64_t>());
       return;
     }
-    std::shared_ptr<const storage::RecordReader> records = std::exchange(state, std::nullopt)->snapshot.records;
+    std::shared_ptr<const storage::RecordReader> records =
+        std::exchange(state, std::nullopt)->snapshot.records;
     const int64_t horizon_ms = execution::read_request_horizon_ms(*records);
     BytePacer pacer;
     result.record_digests = compute_record_digests(
-        replica_.get_record_store(), std::move(records), result.position->index, horizon_ms, [&](size_t byte_count) {
+        replica_.get_record_store(), std::move(records), result.position->index, horizon_ms,
+        [&](size_t byte_count) {
           if (Clock::now() > expires_at_.load()) throw Abandoned();
           std::this_thread::sleep_for(pacer.add_bytes(byte_count, request_.max_bytes_per_second));
         });
@@ -102,7 +104,8 @@ StateHasher::~StateHasher() = default;
 
 HashState::Reply StateHasher::poll_job(NodeId peer, const HashState& request) {
   if (const auto& range = request.part; request.max_bytes_per_second < kMiB ||
-      (range && (range->begin == 0 || range->end < range->begin || range->end - range->begin > HashState::kMaxPageCount)))
+                                        (range && (range->begin == 0 || range->end < range->begin ||
+                                                   range->end - range->begin > HashState::kMaxPageCount)))
     return {.is_finished = true, .error = "the range of pages or the rate is invalid"};
   jobs_.remove_if([](const std::unique_ptr<Job>& job) { return job->is_obsolete(); });
   for (const std::unique_ptr<Job>& job : jobs_) {

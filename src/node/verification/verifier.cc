@@ -1,8 +1,7 @@
 #include "node/verification/verifier.h"
 
-#include <spdlog/spdlog.h>
-
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <random>
 
@@ -32,8 +31,11 @@ Verifier::Verifier(RpcEndpoint& rpc, execution::Replica& replica, PeerLister lis
       replica_(replica),
       list_peers_(std::move(list_peers)),
       interval_(interval),
-      sampler_([this](NodeId id, SnapshotClient::Options options) { return SnapshotClient(rpc_, id, std::move(options)); },
-               std::bind_front(&Verifier::wait_for, this)),
+      sampler_(
+          [this](NodeId id, SnapshotClient::Options options) {
+            return SnapshotClient(rpc_, id, std::move(options));
+          },
+          std::bind_front(&Verifier::wait_for, this)),
       thread_(start_thread("verify", [this] {
         try {
           run_passes();
@@ -56,7 +58,8 @@ void Verifier::run_passes() {
   for (TimePoint start_time = Clock::now() + std::min(kFirstPassDelay, interval_);; pass_count.Increment()) {
     for (; Clock::now() < start_time; wait_for(kRequestPollInterval)) run_requested_comparisons();
     start_time = Clock::now() + interval_;
-    const uint64_t step_count = replica_.get_pages().get_file_bytes() / storage::kPageBytes / kPagesPerStep + 1;
+    const uint64_t step_count =
+        replica_.get_pages().get_file_bytes() / storage::kPageBytes / kPagesPerStep + 1;
     const uint64_t first_step = std::random_device()();
     const auto verify_steps = [&](uint64_t begin, uint64_t end) {
       for (uint64_t step = begin; step < end; ++step) {
@@ -79,14 +82,17 @@ void Verifier::verify_record_files() {
   std::ranges::shuffle(paths, std::random_device());
   for (const std::filesystem::path& path : paths) {
     storage::run_tolerating_damage([&] {
-      records.verify_data_file(path, [this, rate = get_bytes_per_second()](size_t byte_count) { wait_for(pacer_.add_bytes(byte_count, rate)); });
+      records.verify_data_file(path, [this, rate = get_bytes_per_second()](size_t byte_count) {
+        wait_for(pacer_.add_bytes(byte_count, rate));
+      });
     });
   }
 }
 
 void Verifier::verify_pages(storage::PageRange range, bool asks_all_peers) {
   for (PageNumber begin = std::max(range.begin, PageNumber{1});
-       begin < range.end && storage::get_page_offset(begin) < replica_.get_pages().get_file_bytes(); begin += kPagesPerStep) {
+       begin < range.end && storage::get_page_offset(begin) < replica_.get_pages().get_file_bytes();
+       begin += kPagesPerStep) {
     verify_part(storage::PageRange{begin, std::min(range.end, begin + kPagesPerStep)}, asks_all_peers);
     wait_for(pacer_.add_bytes(kPagesPerStep * storage::kPageBytes, get_bytes_per_second()));
   }
@@ -100,7 +106,9 @@ void Verifier::verify_part(const StatePart& part, bool asks_all_peers) {
   std::ranges::shuffle(ids, std::random_device());
   ids.insert(ids.begin(), RpcEndpoint::kSelf);
   const auto compare_nodes = [&](size_t node_count) {
-    return find_dissents(sampler_.collect_hashes(std::span(ids).first(std::min(node_count, ids.size())), part, get_bytes_per_second()), part);
+    return find_dissents(sampler_.collect_hashes(std::span(ids).first(std::min(node_count, ids.size())), part,
+                                                 get_bytes_per_second()),
+                         part);
   };
   const std::map<NodeId, Dissent> first_dissents = compare_nodes(asks_all_peers ? ids.size() : 2);
   if (!first_dissents.contains(RpcEndpoint::kSelf)) return;
@@ -130,8 +138,9 @@ void Verifier::report_dissent(const Dissent& dissent, const Dissent& earlier_dis
         fmt::format("its {} differ from those of most nodes", fmt::join(dissent.record_parts, " and "))));
   } else if (!pages.is_empty() || !dissent.record_parts.empty()) {
     storage::count_damage();
-    spdlog::error("the nodes differ in {}, and no version has a majority; run `quorate verify`",
-                  pages.is_empty() ? dissent.record_parts.front() : fmt::format("page {}", *pages.find_at_or_after(0)));
+    spdlog::error(
+        "the nodes differ in {}, and no version has a majority; run `quorate verify`",
+        pages.is_empty() ? dissent.record_parts.front() : fmt::format("page {}", *pages.find_at_or_after(0)));
   }
 }
 
@@ -150,8 +159,10 @@ void Verifier::run_requested_comparisons() {
 
 // The request IDs are read twice: for their checksums, and for the comparison.
 uint64_t Verifier::get_bytes_per_second() const {
-  const uint64_t pass_bytes = replica_.get_pages().get_file_bytes() + 2 * replica_.get_record_store().get_request_bytes();
-  return std::clamp<uint64_t>(pass_bytes / std::chrono::ceil<std::chrono::seconds>(interval_).count(), kMinBytesPerSecond, kMaxBytesPerSecond);
+  const uint64_t pass_bytes =
+      replica_.get_pages().get_file_bytes() + 2 * replica_.get_record_store().get_request_bytes();
+  return std::clamp<uint64_t>(pass_bytes / std::chrono::ceil<std::chrono::seconds>(interval_).count(),
+                              kMinBytesPerSecond, kMaxBytesPerSecond);
 }
 
 void Verifier::wait_for(Duration duration) {

@@ -11,9 +11,10 @@
 
 namespace quorate::node {
 
-// Reads this node's pages and records in paced passes, on a thread of its own. It verifies their checksums, and
-// compares them with those of a peer. If they differ it asks all peers, and reports what a majority contradicts
-// as damage. Data that no statement reads could otherwise decay on one node after another. Thread-safe.
+// Reads this node's pages and records in paced passes, on a thread of its own. It verifies their checksums,
+// and compares them with those of a peer. If they differ it asks all peers, and reports what a majority
+// contradicts as damage. Data that no statement reads could otherwise decay on one node after another.
+// Thread-safe.
 class Verifier {
  public:
   // A pass starts once in each `interval`, and lasts at most about that long.

@@ -104,7 +104,7 @@ std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
            PageSet(earlier.free_ranges).serialize(),
            journal,
            earlier.skipped_numbers,
- {earlier.position.index}}};
+           {earlier.position.index}}};
 }
 
 }  // namespace quorate::storage

@@ -93,7 +93,8 @@ void CopyTracker::begin_checkpoint() {
   is_file_changing_ = true;
 }
 
-void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan, std::span<const PageNumber> written) {
+void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan,
+                                 std::span<const PageNumber> written) {
   const std::scoped_lock lock(mutex_);
   checkpoint_ = std::move(checkpoint);
   is_file_changing_ = false;

@@ -40,7 +40,8 @@ class CopyTracker {
   bool has_starving_copy(Duration duration) const;
   void begin_checkpoint();
   // `written` has the pages of `plan` whose data has changed.
-  void end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan, std::span<const PageNumber> written);
+  void end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan,
+                      std::span<const PageNumber> written);
 
   size_t get_used_bytes() const;
 

@@ -130,19 +130,21 @@ DatabaseCopyTarget::DatabaseCopyTarget(FileSystem& file_system, std::filesystem:
     : file_system_(file_system), directory_(std::move(directory)), delta_base_(std::move(delta_base)) {
   file_system_.create_directory(directory_);
   if (const auto saved = read_checked_file(file_system_, directory_ / kProgressFileName, /*min_version=*/1,
-                                           kPageStoreFormatVersion); saved && saved->version == kPageStoreFormatVersion) {
+                                           kPageStoreFormatVersion);
+      saved && saved->version == kPageStoreFormatVersion) {
     progress_ = decode<Progress>(saved->contents);
   }
   if (file_system_.has_file(directory_ / kManifestFileName)) {
     file_system_.remove_file(directory_ / kManifestFileName);
   }
-  database_ = file_system_.open_file(directory_ / (delta_base_ ? kDeltaPagesFileName : kDatabaseFileName), Caching::kDirect);
+  database_ = file_system_.open_file(directory_ / (delta_base_ ? kDeltaPagesFileName : kDatabaseFileName),
+                                     Caching::kDirect);
   file_system_.flush_directory(directory_);
   writer_ = std::make_unique<PageWriter>(*database_, skip_pacing);
   if (progress_.copy_id == copy_id) {
- damaged_pages_ = PageSet::deserialize(progress_.damaged_pages);
- return;
-}
+    damaged_pages_ = PageSet::deserialize(progress_.damaged_pages);
+    return;
+  }
   progress_ = {copy_id};
   write_progress();
   database_->resize(0);
@@ -190,7 +192,8 @@ PageSpan DatabaseCopyTarget::add_page(PageNumber number) {
 
 // After a crash, the saved progress lists them as damaged again. If the source has rewritten one by then, a
 // later chunk has it.
-void DatabaseCopyTarget::restore_pages(const DatabaseFile::Checkpoint& checkpoint, std::span<const AlignedPage> pages) {
+void DatabaseCopyTarget::restore_pages(const DatabaseFile::Checkpoint& checkpoint,
+                                       std::span<const AlignedPage> pages) {
   progress_.max_checkpoint_number = std::max(progress_.max_checkpoint_number, checkpoint.number);
   write_progress();
   for (const AlignedPage& page : pages) {
@@ -222,7 +225,8 @@ void DatabaseCopyTarget::write_progress() {
 void DatabaseCopyTarget::complete_copy(const CheckpointManifest& manifest) {
   database_->resize(get_page_offset((delta_base_ ? progress_.delta_page_count : manifest.page_count) + 1));
   database_->flush();
-  if (delta_base_) write_delta_description(file_system_, directory_, {*delta_base_, damaged_pages_.list_pages()});
+  if (delta_base_)
+    write_delta_description(file_system_, directory_, {*delta_base_, damaged_pages_.list_pages()});
   write_manifest(file_system_, directory_, manifest);
   file_system_.remove_file(directory_ / kProgressFileName);
   file_system_.flush_directory(directory_);

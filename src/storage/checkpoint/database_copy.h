@@ -1,12 +1,12 @@
-// Copies a live database to another directory, for catch-up by snapshot and for backups. A *delta* has only the
-// pages that its receiver lacks: see page_delta.h.
+// Copies a live database to another directory, for catch-up by snapshot and for backups. A *delta* has only
+// the pages that its receiver lacks: see page_delta.h.
 //
-// The source reads the whole file or those pages, then the pages that checkpoints have written meanwhile, until none
-// remains. The result is the source's last checkpoint at that moment. The copy pins no page version and
-// no log, and takes one bit of memory a page. Once it has read the file, it delays each checkpoint for
-// up to max_checkpoint_wait. When memory is short, only a copy that checkpoints keep overtaking, and that
-// can finish in half of that time, delays them. It finishes if it can do that or outpace them;
-// SpooledCopySource sees to that for a slow target.
+// The source reads the whole file or those pages, then the pages that checkpoints have written meanwhile,
+// until none remains. The result is the source's last checkpoint at that moment. The copy pins no page
+// version and no log, and takes one bit of memory a page. Once it has read the file, it delays each
+// checkpoint for up to max_checkpoint_wait. When memory is short, only a copy that checkpoints keep
+// overtaking, and that can finish in half of that time, delays them. It finishes if it can do that or outpace
+// them; SpooledCopySource sees to that for a slow target.
 //
 // Chunks may be lost, repeated or reordered: the target accepts only the next one, and the source can
 // read any recent one again. A target resumes after its own crash, as long as the source object exists.

@@ -251,7 +251,8 @@ size_t JournaledFile::write_back_run(const Segment& segment, size_t max_write_co
 void JournaledFile::check_written_back_page(const Segment& segment, size_t index, PageSpan page) const {
   if (has_page(page, segment.numbers[index], segment.get_location(index))) return;
   if (verify_page(page)) std::ranges::fill(page, 0);
-  report_damage(DamagedPageError(segment.numbers[index],
+  report_damage(DamagedPageError(
+      segment.numbers[index],
       fmt::format("page {} is damaged in {}", segment.numbers[index], get_journal_path().string())));
 }
 

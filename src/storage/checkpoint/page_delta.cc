@@ -34,12 +34,15 @@ CheckpointManifest read_settled_manifest(FileSystem& file_system, const fs::path
 
 PageDeltaDescription read_description(FileSystem& file_system, const fs::path& delta_directory) {
   const fs::path path = delta_directory / kDescriptionFileName;
-  return decode<PageDeltaDescription>(require_file(read_checked_file(file_system, path, kPageStoreFormatVersion), path));
+  return decode<PageDeltaDescription>(
+      require_file(read_checked_file(file_system, path, kPageStoreFormatVersion), path));
 }
 
-// Visits the pages of the delta's file `path` in groups, the last group first. Each group is in the file's order.
-void visit_page_groups(FileSystem& file_system, const fs::path& path,
-                       absl::FunctionRef<void(std::span<const AlignedPage>, std::span<const PageNumber>)> visitor) {
+// Visits the pages of the delta's file `path` in groups, the last group first. Each group is in the file's
+// order.
+void visit_page_groups(
+    FileSystem& file_system, const fs::path& path,
+    absl::FunctionRef<void(std::span<const AlignedPage>, std::span<const PageNumber>)> visitor) {
   const std::unique_ptr<File> delta = file_system.open_file(path, Caching::kDirect);
   std::vector<AlignedPage> pages;
   std::vector<PageNumber> numbers;
@@ -146,10 +149,12 @@ class DeltaApplier {
     visit_page_groups(file_system_, delta_path_, [&](auto pages, auto numbers) {
       std::vector<size_t> positions;
       for (size_t position = pages.size(); position-- > 0;) {
-        if (layout_.is_in_use(numbers[position]) && visited_pages.insert(numbers[position])) positions.push_back(position);
+        if (layout_.is_in_use(numbers[position]) && visited_pages.insert(numbers[position]))
+          positions.push_back(position);
       }
       // In ascending order, adjacent pages become one write.
-      for (const size_t position : std::views::reverse(positions)) visitor(numbers[position], pages[position]);
+      for (const size_t position : std::views::reverse(positions))
+        visitor(numbers[position], pages[position]);
     });
     return visited_pages;
   }

@@ -1,6 +1,6 @@
-// The pages in which a checkpoint differs from an earlier one, its *base*. A delta's directory has them in the
-// order of their arrival, so a later version of a page supersedes an earlier one. It also has the manifest of
-// the result, and a description. The base stays usable until the whole delta is durable.
+// The pages in which a checkpoint differs from an earlier one, its *base*. A delta's directory has them in
+// the order of their arrival, so a later version of a page supersedes an earlier one. It also has the
+// manifest of the result, and a description. The base stays usable until the whole delta is durable.
 #pragma once
 
 #include "storage/checkpoint/checkpoint_manifest.h"

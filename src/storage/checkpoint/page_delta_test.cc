@@ -19,7 +19,9 @@ class TestReplica {
  public:
   explicit TestReplica(uint64_t disk_seed) : disk(disk_seed) { open_store(); }
 
-  void open_store() { store.emplace(disk, PageStoreOptions{kDirectory, 16 * kMiB, nullptr, Duration::zero()}); }
+  void open_store() {
+    store.emplace(disk, PageStoreOptions{kDirectory, 16 * kMiB, nullptr, Duration::zero()});
+  }
 
   // Each entry rewrites a few pages. Some also allocate and free.
   void execute_through(uint64_t last_index) {
@@ -50,7 +52,9 @@ class TestReplica {
 
   void write_checkpoint(uint64_t index) {
     execute_through(index);
-    store->begin_checkpoint({.position = {Index{index}, Term{1}}, .layout_id = kInitialLayoutId, .membership_marks = {{Index{1}, 7}}});
+    store->begin_checkpoint({.position = {Index{index}, Term{1}},
+                             .layout_id = kInitialLayoutId,
+                             .membership_marks = {{Index{1}, 7}}});
     store->write_checkpoint(skip_pacing);
   }
 
@@ -73,9 +77,10 @@ void expect_same_files(DatabaseFile& expected, DatabaseFile& actual) {
   ASSERT_EQ(actual.get_checkpoint()->make_manifest().free_pages, checkpoint->make_manifest().free_pages);
   const auto hash_pages = [&](DatabaseFile& file) {
     std::map<PageNumber, uint64_t> hashes;
-    file.visit_stored_pages(checkpoint->layout, {1, kMaxPageCount}, [&](PageNumber number, const PageBytes* page) {
-      hashes[number] = page != nullptr ? hash_page(number, *page) : 0;
-    });
+    file.visit_stored_pages(checkpoint->layout, {1, kMaxPageCount},
+                            [&](PageNumber number, const PageBytes* page) {
+                              hashes[number] = page != nullptr ? hash_page(number, *page) : 0;
+                            });
     return hashes;
   };
   EXPECT_EQ(hash_pages(actual), hash_pages(expected));
@@ -129,8 +134,10 @@ TEST(PageDeltaTest, GivesTheSourcePagesDespitePowerLossDuringTheTransferAndTheIn
     expect_same_files(source.store->get_file(), receiver.store->get_file());
 
     // The receiver's summaries now serve others.
-    PageSet unreported_pages = source.store->get_file().find_pages_written_after(Index{base_index / 2}).value();
-    unreported_pages.erase(receiver.store->get_file().find_pages_written_after(Index{base_index / 2}).value());
+    PageSet unreported_pages =
+        source.store->get_file().find_pages_written_after(Index{base_index / 2}).value();
+    unreported_pages.erase(
+        receiver.store->get_file().find_pages_written_after(Index{base_index / 2}).value());
     unreported_pages.erase(source.store->get_file().get_checkpoint()->layout.free_pages);
     EXPECT_TRUE(unreported_pages.is_empty());
   }
@@ -149,12 +156,15 @@ TEST(PageDeltaTest, DamagedOrUnfittingDeltaChangesNothing) {
     DatabaseCopySource copy(*source.store, kChunkBytes, /*is_delta=*/true);
     copy.add_pages(source.store->get_file().find_pages_written_after(Index{20}).value());
     DatabaseCopyTarget target(receiver.disk, kDeltaDirectory, copy.get_copy_id(), base);
-    while (!target.is_complete()) target.write_chunk(copy.read_chunk(target.get_next_sequence_number()).value());
-    if (receiver_index == 20) receiver.disk.corrupt_byte(kDeltaDirectory / kDeltaPagesFileName, 5 * kPageBytes);
+    while (!target.is_complete())
+      target.write_chunk(copy.read_chunk(target.get_next_sequence_number()).value());
+    if (receiver_index == 20)
+      receiver.disk.corrupt_byte(kDeltaDirectory / kDeltaPagesFileName, 5 * kPageBytes);
 
     EXPECT_THROW(apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory), CorruptionError);
     receiver.open_store();
-    EXPECT_EQ(read_model(*receiver.store, receiver.store->open_committed_snapshot(), receiver.model), receiver.model);
+    EXPECT_EQ(read_model(*receiver.store, receiver.store->open_committed_snapshot(), receiver.model),
+              receiver.model);
   }
 }
 
@@ -175,7 +185,8 @@ TEST(PageExchangeTest, GivesExactlyThePagesThatAreEqualInBothCheckpoints) {
       numbers.push_back(number);
       all_pages.insert(number);
       owner.disk.corrupt_byte(kDirectory / kDatabaseFileName, get_page_offset(number));
-      if (!donor.model.contains(number) || donor.model.at(number) != value) expected_damaged_pages.insert(number);
+      if (!donor.model.contains(number) || donor.model.at(number) != value)
+        expected_damaged_pages.insert(number);
     }
 
     const DonatedPages donation = donate_pages(donor.store->get_file(), checkpoint->metadata, numbers);
@@ -184,7 +195,8 @@ TEST(PageExchangeTest, GivesExactlyThePagesThatAreEqualInBothCheckpoints) {
     std::vector<AlignedPage> pages;
     for (size_t offset = 0; offset < donation.pages.size(); offset += kPageBytes) {
       const ConstPageSpan page(&donation.pages[offset], kPageBytes);
-      if (std::ranges::binary_search(numbers, verify_page(page)->number)) copy_page(page, pages.emplace_back().bytes);
+      if (std::ranges::binary_search(numbers, verify_page(page)->number))
+        copy_page(page, pages.emplace_back().bytes);
     }
     file.restore_pages(*checkpoint, pages);
 
@@ -210,7 +222,8 @@ TEST(PageExchangeTest, RestoresNoPageThatALaterCheckpointHasWritten) {
   });
   file.restore_pages(*checkpoint, pages);
   replica.open_store();
-  EXPECT_EQ(read_model(*replica.store, replica.store->open_committed_snapshot(), replica.model), replica.model);
+  EXPECT_EQ(read_model(*replica.store, replica.store->open_committed_snapshot(), replica.model),
+            replica.model);
 }
 
 TEST(ChangeSummaryTest, StaysShortAndNeverMissesAWrite) {

@@ -38,9 +38,11 @@ DonatedPages donate_pages(DatabaseFile& file, const CheckpointMetadata& requeste
   return donation;
 }
 
-void append_trunk_pages(const FileLayout& layout, std::span<const PageNumber> numbers, std::vector<AlignedPage>& pages) {
+void append_trunk_pages(const FileLayout& layout, std::span<const PageNumber> numbers,
+                        std::vector<AlignedPage>& pages) {
   for (const PageNumber number : numbers) {
-    if (layout.has_contents(number) && !layout.is_in_use(number)) seal_page(pages.emplace_back().bytes, {number});
+    if (layout.has_contents(number) && !layout.is_in_use(number))
+      seal_page(pages.emplace_back().bytes, {number});
   }
 }
 
@@ -65,7 +67,8 @@ std::vector<uint64_t> hash_stored_pages(DatabaseFile& file, PageRange range) {
       AlignedPage buffer{};
       run_tolerating_damage([&] { file.read_pages(number, buffer.bytes); });
     }
-    if (page != nullptr && checkpoint->layout.is_in_use(number) && verify_page(*page)->checkpoint_number <= checkpoint->number)
+    if (page != nullptr && checkpoint->layout.is_in_use(number) &&
+        verify_page(*page)->checkpoint_number <= checkpoint->number)
       hashes[number - range.begin] = hash_page(number, *page);
   });
   return hashes;

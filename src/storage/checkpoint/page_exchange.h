@@ -29,14 +29,16 @@ std::vector<PageNumber> find_unchanged_pages(const DatabaseFile& file, const Che
 DonatedPages donate_pages(DatabaseFile& file, const CheckpointMetadata& requested,
                           std::vector<PageNumber> numbers);
 
-// Appends a placeholder for each of `numbers` that is a trunk page of `layout`. Restoring it formats the page.
-void append_trunk_pages(const FileLayout& layout, std::span<const PageNumber> numbers, std::vector<AlignedPage>& pages);
+// Appends a placeholder for each of `numbers` that is a trunk page of `layout`. Restoring it formats the
+// page.
+void append_trunk_pages(const FileLayout& layout, std::span<const PageNumber> numbers,
+                        std::vector<AlignedPage>& pages);
 
 // Returns those of `numbers` that have contents in the last checkpoint, and cannot be read.
 PageSet find_damaged_pages(DatabaseFile& file, const PageSet& numbers);
 
-// Returns hash_page of each page of `range` at the last checkpoint. A page that a running checkpoint has written
-// gets kUnknownPageHash too. Reports the damage that it finds.
+// Returns hash_page of each page of `range` at the last checkpoint. A page that a running checkpoint has
+// written gets kUnknownPageHash too. Reports the damage that it finds.
 std::vector<uint64_t> hash_stored_pages(DatabaseFile& file, PageRange range);
 
 }  // namespace quorate::storage

@@ -16,7 +16,8 @@ constexpr uint64_t kMaxSpooledBytesPerFileByte = 2;
 
 }  // namespace
 
-SpooledCopySource::SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta, fs::path spool_path)
+SpooledCopySource::SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta,
+                                     fs::path spool_path)
     : store_(store), live_(store, max_chunk_bytes, is_delta), spool_path_(std::move(spool_path)) {}
 
 SpooledCopySource::~SpooledCopySource() {
@@ -60,7 +61,8 @@ void SpooledCopySource::add_pages(const PageSet& pages) {
   spooled_index_.reset();
 }
 
-std::optional<DatabaseChunk> SpooledCopySource::read_live_chunk(uint64_t sequence_number, EndCondition can_end) {
+std::optional<DatabaseChunk> SpooledCopySource::read_live_chunk(uint64_t sequence_number,
+                                                                EndCondition can_end) {
   std::optional<DatabaseChunk> chunk = live_.read_chunk(sequence_number);
   return chunk && chunk->manifest && !can_end(chunk->manifest->metadata) ? std::nullopt : std::move(chunk);
 }

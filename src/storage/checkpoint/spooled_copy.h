@@ -14,7 +14,8 @@ class SpooledCopySource {
   using EndCondition = absl::FunctionRef<bool(const CheckpointMetadata&)>;
 
   // `spool_path` is created when needed, and removed by the destructor.
-  SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta, std::filesystem::path spool_path);
+  SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta,
+                    std::filesystem::path spool_path);
   ~SpooledCopySource();
 
   uint64_t get_copy_id() const { return live_.get_copy_id(); }

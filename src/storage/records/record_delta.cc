@@ -56,7 +56,8 @@ void trim_record_export(const fs::path& directory, Index base_index) {
       if (file.last_index <= base_index) file_system.remove_file(directory / file.name.format_name());
     }
   }
-  write_checked_file(file_system, directory / kBaseIndexFileName, kRecordStoreFormatVersion, encode(base_index));
+  write_checked_file(file_system, directory / kBaseIndexFileName, kRecordStoreFormatVersion,
+                     encode(base_index));
 }
 
 bool is_record_delta(const fs::path& directory) {
@@ -69,7 +70,8 @@ void merge_record_delta(const fs::path& delta_directory, const fs::path& base_di
   const ClosedStore delta = read_closed_store(delta_directory);
   const ClosedStore base = read_closed_store(base_directory);
   const auto min_index = decode<Index>(
-      read_checked_file(file_system, delta_directory / kBaseIndexFileName, kRecordStoreFormatVersion).value());
+      read_checked_file(file_system, delta_directory / kBaseIndexFileName, kRecordStoreFormatVersion)
+          .value());
   if (base.index < min_index || base.index > delta.index || base.manifest.legacy_cursor) {
     throw CorruptionError(
         fmt::format("the records from index {} to {} in {} do not fit those at index {} in {}", min_index,
@@ -88,9 +90,10 @@ void merge_record_delta(const fs::path& delta_directory, const fs::path& base_di
   for (const GenerationEntry& generation : delta.manifest.generations) {
     for (const RecordFileEntry& file : generation.files) {
       if (file.last_index <= base.index) continue;
-      visit_all_blocks(ImmutableFile({file_system, delta_directory}, file.name), [&](const RequestWrite& write) {
-        if (write.index > base.index) appender.add_write(write);
-      });
+      visit_all_blocks(ImmutableFile({file_system, delta_directory}, file.name),
+                       [&](const RequestWrite& write) {
+                         if (write.index > base.index) appender.add_write(write);
+                       });
     }
   }
   replace_request_manifest(output_directory, appender.finish_manifest());

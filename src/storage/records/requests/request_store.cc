@@ -89,7 +89,8 @@ void RequestStore::visit_writes(Index max_index, WriteVisitor visitor, const Rea
     return true;
   };
   for (const Generation& generation : version->generations) {
-    for (const std::shared_ptr<ImmutableFile>& file : generation.files) visit_all_blocks(*file, visit_write, pace);
+    for (const std::shared_ptr<ImmutableFile>& file : generation.files)
+      visit_all_blocks(*file, visit_write, pace);
   }
   if (version->legacy) version->legacy->visit_records(version->legacy_cursor, visit_write);
 }
