@@ -54,6 +54,6 @@ Its cost: if such a node becomes master, the others lose their common layout, an
 Ranges took 64 bytes each across their copies, and dropping an index freed 2,073 pages in 2,047 ranges: 2.7 GB at 2 TB. A Roaring bitmap takes at most two bytes for each free page and one
 bit for each page of the file, or 64 MB at 2 TB, in six copies during a checkpoint. It has no run containers in memory, because CRoaring leaves them fragmented at 16 bits a page.
 
-Still open: the manifest holds the whole bitmap, and is written twice for each checkpoint. A snapshot sends it in one message of at most 256 MiB, which evenly scattered free pages would exceed at 8 TiB.
+The manifest holds the whole bitmap. A snapshot sends it in pieces of 1 MiB, since evenly scattered free pages would pass the limit of one message at 8 TiB.
 
 SQLite works with page numbers past 2^31 once `DROP` compares them unsigned. An interactive block numbers its private pages from the top, so every block tests that.

@@ -1,5 +1,6 @@
 #include "backup/backup_chain.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "backup/progress.h"

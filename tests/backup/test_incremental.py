@@ -14,8 +14,8 @@ QUERY = "SELECT count(*), sum(amount), sum(length(padding)) FROM accounts"
 
 
 def add_amount(node, number):
-    return node.query(f"UPDATE accounts SET amount = amount + 1 WHERE id = {number * 10} RETURNING randomblob(900) "
-                      f"WITH (request_id = 'request-{number}')")
+    return node.query(f"UPDATE accounts SET amount = amount + 1 WHERE id = {number * 10} "
+                      f"RETURNING randomblob(900) WITH (request_id = 'request-{number}')")
 
 
 def count_bytes(directory: Path) -> int:
@@ -28,14 +28,16 @@ def deployment(deploy, tmp_path):
     deployment = deploy("a1", "b1", "c1")
     deployment.start_nodes()
     deployment.nodes[0].query("CREATE TABLE accounts (id SERIAL PRIMARY KEY, amount INTEGER, padding BYTEA);"
-                              f"INSERT INTO accounts (amount, padding) SELECT 0, randomblob(3900) FROM ({make_series(4000)}) s")
+                              "INSERT INTO accounts (amount, padding) "
+                              f"SELECT 0, randomblob(3900) FROM ({make_series(4000)}) s")
     add_amount(deployment.nodes[0], 1)
     deployment.run_command("backup", "--node", "a1", "--output", tmp_path / "backups/full")
     return deployment
 
 
 def back_up(deployment, directory, name, base_name, *flags):
-    return deployment.run_command("backup", "--base", directory / base_name, "--output", directory / name, *flags)
+    return deployment.run_command("backup", "--base", directory / base_name, "--output", directory / name,
+                                  *flags)
 
 
 def read_digests(deployment):
@@ -52,11 +54,13 @@ def test_chain_from_several_nodes_restores_to_equal_contents(deployment, deploy,
     results, base_name = {}, "full"
     for round_number, change in enumerate(changes, start=1):
         node.query(change)
-        results.update({number: add_amount(node, number) for number in range(round_number * 10, round_number * 10 + 10)})
+        for number in range(round_number * 10, round_number * 10 + 10):
+            results[number] = add_amount(node, number)
         if round_number == 2:
             deployment.restart_nodes_in_turn()
         name = f"increment-{round_number}"
-        output = back_up(deployment, directory, name, base_name, "--node", deployment.nodes[round_number % 3].name)
+        source = deployment.nodes[round_number % 3]
+        output = back_up(deployment, directory, name, base_name, "--node", source.name)
         assert "incremental from commit index" in output and "warning" not in output
         assert count_bytes(directory / name) < count_bytes(directory / "full") / 20
         base_name = name
@@ -68,8 +72,8 @@ def test_chain_from_several_nodes_restores_to_equal_contents(deployment, deploy,
     assert {number: add_amount(restored.nodes[1], number) for number in results} == results
     insert = "INSERT INTO accounts (amount) VALUES (0) RETURNING id > 4040"
     assert restored.nodes[0].query(insert) == [(True,)]
-    assert "exported commit index" in run_quorate("export", "--input", moved_directory / base_name, "--output",
-                                                  tmp_path / "export.sqlite")
+    assert "exported commit index" in run_quorate("export", "--input", moved_directory / base_name,
+                                                  "--output", tmp_path / "export.sqlite")
 
     # The restored cluster continues the chain, and the original one cannot continue that.
     assert "incremental" in back_up(restored, moved_directory, "restored", base_name)
@@ -107,14 +111,17 @@ def test_missing_replaced_or_damaged_link_is_named(deployment, deploy, tmp_path)
     restored = deploy()
     (node,) = restored.nodes
 
+    def fail_restore(*arguments):
+        return restored.restore_node(node, *arguments, expected_exit_code=1)
+
     base = (directory / "full").rename(tmp_path / "elsewhere")
-    assert "name that backup with --base" in restored.restore_node(node, directory / "increment", expected_exit_code=1)
+    assert "name that backup with --base" in fail_restore(directory / "increment")
     deployment.run_command("backup", "--output", directory / "full")
-    assert "name that backup with --base" in restored.restore_node(node, directory / "increment", expected_exit_code=1)
+    assert "name that backup with --base" in fail_restore(directory / "increment")
 
     damaged = shutil.copytree(directory / "increment", directory / "damaged")
     flip_stored_bit(damaged / "page_delta/pages", "stored note")
-    assert "page_delta/pages fails its checksum" in restored.restore_node(node, damaged, "--base", base, expected_exit_code=1)
+    assert "page_delta/pages fails its checksum" in fail_restore(damaged, "--base", base)
     assert not node.data_directory.exists()
 
     restored.start_from_backup(directory / "increment", "--base", base)

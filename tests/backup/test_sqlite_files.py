@@ -65,7 +65,8 @@ def test_largest_key_survives_an_export_and_an_import(deploy, tmp_path):
     deployment.nodes[0].query("CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT);"
                               "INSERT INTO t VALUES (9223372036854775807, 'last')")
     deployment.run_command("export", "--output", tmp_path / "app.sqlite")
-    run_shell(tmp_path / "app.sqlite", "CREATE TABLE u (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO u SELECT * FROM t")
+    run_shell(tmp_path / "app.sqlite",
+              "CREATE TABLE u (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO u SELECT * FROM t")
     run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
     node = deploy().start_from_backup(tmp_path / "backup")
     node.query("INSERT INTO t VALUES (1, 'first')")

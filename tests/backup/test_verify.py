@@ -148,7 +148,8 @@ def test_passes_under_writes_that_free_and_reuse_pages_find_no_difference(deploy
         node.query(f"CREATE TABLE {node.name} (id SERIAL PRIMARY KEY, contents BYTEA)")
         with node.connect() as client:
             for number in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count()):
-                client.execute(f"INSERT INTO {node.name} (contents) VALUES (randomblob({generator.randrange(30_000)})) "
+                client.execute(f"INSERT INTO {node.name} (contents) "
+                               f"VALUES (randomblob({generator.randrange(30_000)})) "
                                f"WITH (request_id = '{node.name}-{number}')")
                 if number % 50 == 49:
                     client.execute(f"DELETE FROM {node.name} WHERE id % 7 != 0 OR id < {number - 500}")

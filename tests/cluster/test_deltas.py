@@ -16,8 +16,9 @@ QUERY = "SELECT count(*), sum(amount), sum(length(padding)) FROM accounts"
 
 
 def make_requests(prefix, account_ids):
-    return [f"UPDATE accounts SET amount = amount + 1 WHERE id = {account_id} RETURNING amount, randomblob(900) "
-            f"WITH (request_id = '{prefix}-{number}')" for number, account_id in enumerate(account_ids)]
+    return [f"UPDATE accounts SET amount = amount + 1 WHERE id = {account_id} "
+            f"RETURNING amount, randomblob(900) WITH (request_id = '{prefix}-{number}')"
+            for number, account_id in enumerate(account_ids)]
 
 
 def run_requests(node, requests):
@@ -49,9 +50,8 @@ def deployment(deploy):
 
 def trim_logs(deployment):
     """Makes the logs of a1 and b1 start after that of c1 ends."""
-    for _ in range(3):
-        for _ in range(24):
-            deployment.nodes[0].query("DELETE FROM accounts WHERE id = 0 AND padding = %b", os.urandom(1 << 20))
+    for _ in range(72):
+        deployment.nodes[0].query("DELETE FROM accounts WHERE id = 0 AND padding = %b", os.urandom(1 << 20))
     for peer in deployment.nodes[:2]:
         peer.query("SELECT count(*) FROM notes")
         deployment.run_command("export", "--node", peer.name, "--output",  # It needs a checkpoint.
@@ -61,7 +61,7 @@ def trim_logs(deployment):
 def wait_for_snapshot(node):
     """Returns the MiB and the kind of the transfer."""
     pattern = r"the last attempt copied (\d+) MiB, as a (delta|full copy)"
-    size_mib, kind = wait_until(lambda: re.search(pattern, node.read_log()), "a snapshot has arrived").groups()
+    size_mib, kind = wait_until(lambda: re.search(pattern, node.read_log()), "a snapshot arrives").groups()
     wait_until(lambda: "serves SQL" in node.read_log().rpartition("received a snapshot")[2]
                and node.is_healthy(), f"{node.name} serves")
     return int(size_mib), kind

@@ -37,9 +37,9 @@ def test_small_delta_fits(deploy, tmp_path):
 
 def test_node_keeps_its_data_until_a_large_delta_fits(deploy, tmp_path):
     deployment = deploy("a1", "b1", "c1")
-    node = start_damaged_node_on_small_disk(
-        deployment, tmp_path,
-        lambda: change_on_peers(deployment, "UPDATE images SET contents = randomblob(1048576) WHERE rowid <= 28"))
+    statement = "UPDATE images SET contents = randomblob(1048576) WHERE rowid <= 28"
+    node = start_damaged_node_on_small_disk(deployment, tmp_path,
+                                            lambda: change_on_peers(deployment, statement))
     wait_until(lambda: "MiB of free space for a snapshot" in node.read_log(), "c1 has abandoned the repair")
     assert "restarting" not in node.read_log()
 

@@ -1,6 +1,5 @@
 """The README's known issues that need no faults. Each test states the right behavior, and fails."""
 
-
 import pytest
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]

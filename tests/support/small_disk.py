@@ -23,7 +23,8 @@ def start_damaged_node_on_small_disk(deployment: Deployment, tmp_path: Path,
                                      prepare_peers: Callable[[], None] = lambda: None) -> Node:
     """Returns the last node. Its database has 32 MiB and a damaged page, and its disk has 24 MiB free.
 
-    Deleting the file `padding` in its data directory frees another 32 MiB. prepare_peers runs while it is stopped.
+    Deleting the file `padding` in its data directory frees another 32 MiB.
+    prepare_peers runs while it is stopped.
     """
     unshare = "unshare --map-root-user --mount"
     if subprocess.run(f"{unshare} mount -t tmpfs none {tmp_path}", shell=True).returncode != 0:

@@ -1,0 +1,52 @@
+# Differential sync
+
+A damaged page, an outage past the retained log and a backup each cost a whole copy: hours at 2 TB, and twice the disk. Replicas have [identical pages](identical-pages.md), so all three need only one fact: which pages were
+written after some index. [formats.md](../docs/formats.md#summaries) has the result.
+
+## Knowing what has changed
+
+| option | verdict |
+| --- | --- |
+| The checkpoint number in each page's trailer | A query reads the whole file, the numbers differ between nodes, and a damaged page has no trailer. |
+| A bitmap for each checkpoint, merged into daily ones | The first plan. Nodes checkpoint at different indexes, so the bitmap that straddles an index counts too many pages. That only slows a catch-up, but it makes a repair fail: three nodes that stop one index apart could not use any page of their last checkpoints. |
+| An array with each page's last write | Exact, but a second random write for each page, or a background merge of 4 GB at 2 TB. |
+| A file for each checkpoint with each page's last write, merged by size | Chosen. Exact while a merged file has at most 2 million pages, so for ever up to 8 GiB, and otherwise for at least the last 8 million page writes. |
+
+Merging by age was rejected: the checkpoint of a bulk load would join the small one after it, and the next incremental backup would repeat the load.
+
+An index and a term do not name a history: a sole voter whose disk is rolled back undetectably uses its terms again, and a delta would then corrupt a backup without a word. So a membership batch carries its master's time,
+and a checkpoint has the hashes of the last 1,024. A hash of all pages would be stronger, but updating it needs the old contents of each overwritten page.
+
+## Repair
+
+The plan was one mechanism: a delta that includes the damaged pages. Fetching a single page had been rejected, since the peers may have overwritten the version. That was a wrong guess about the common case.
+A node cannot have changed a page that it cannot read, so a current node needs the version that all have. When a command meets the page, the master has changed it only in memory, and its file keeps the old version until its next checkpoint.
+So the read waits one round trip, and nothing restarts. The delta remains for the rest. The same exchange of pages replaces the merge of whole snapshots, which needed two further copies and a replay.
+
+The repair by walking both B-trees survives only in the upgrade, whose nodes have different page numbers.
+
+## Installing a delta
+
+Overwriting pages as they arrive would leave no usable copy after a failure. A sparse file at the pages' own offsets would be exploded by whatever copies a backup. So a delta is a sequence of pages, applied from its end at the next start.
+
+A delta fits any checkpoint between its base and its result. A node that keeps running may pass the result, so it suspends its checkpoints at the end of the transfer, and asks for one more round if it has.
+
+## Records
+
+RocksDB's files differ between nodes and are small: jobs and sequences. They travel whole. Request IDs are 0.4 TB, and their generations differ too, so the source sends the files that have a record after the base, and the receiver writes
+those records into its own. The price is the file that straddles the base, up to 512 MiB. Cutting generations at common indexes would make a whole quorum flush at once.
+
+A snapshot's records used to be ahead of its pages, and a backup replayed the log to join them. An incremental backup has no state to replay on. The record store already keeps an export at the last checkpoint, so copies now take that.
+
+## Verification
+
+| option | verdict |
+| --- | --- |
+| Log entries at which each node hashes a range | A new kind of entry, and an idle cluster's log would grow. |
+| Compare the stored pages, and skip those that the summaries show as changed | Never checks a page that changes all the time. |
+| Each node stops its apply at the first batch end after an agreed index, and takes a snapshot | Chosen. The index is a little ahead of the commit index, and the margin doubles when a node has passed it. |
+
+Each node checks only itself, against a random peer, so no node coordinates, and no request can make a node distrust its data. That reads each page twice a day instead of once.
+A page's hash is 0.2% of its size, so a tree of range hashes would save nothing that matters.
+
+`quorate verify` still copies a small database, because only copies name the table and check indexes against their tables.
