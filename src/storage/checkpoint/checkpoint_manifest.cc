@@ -53,6 +53,7 @@ void CheckpointMetadata::set_membership(std::string encoded_batch) {
 
 // One master writes the whole log between two membership batches, and never replaces a batch of its own.
 bool is_ancestor(const CheckpointMetadata& earlier, const CheckpointMetadata& later) {
+  if (earlier.position.index == Index()) return true;
   if (earlier.membership_marks.empty() || earlier.position.index > later.position.index) return false;
   auto mark = std::ranges::find(later.membership_marks, earlier.membership_marks.back());
   if (mark == later.membership_marks.end()) return false;
