@@ -1,5 +1,6 @@
 """scripts/patch_sqlite.sh, on a minimal stand-in for SQLite that gives one answer to every query."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -46,3 +47,15 @@ def test_build_stops_unless_each_patch_applies_and_works(tmp_path, source, patch
     result = run_script(tmp_path, source, patch)
     assert result.returncode == 1 and expected_message in result.stderr
     assert not (tmp_path / "output.c").exists()
+
+
+def test_each_hunk_matches_one_position(tmp_path):
+    """An earlier patch moves the lines, and `patch` would then apply a hunk to the nearest match."""
+    source_file = tmp_path / "sqlite3.c"
+    source_file.write_bytes((ROOT / "build/sqlite/sqlite3.c").read_bytes())
+    for patch_file in sorted((ROOT / "patches/sqlite").glob("*.patch")):
+        source = source_file.read_text()
+        for hunk in re.split(r"^@@ .*\n", patch_file.read_text(), flags=re.MULTILINE)[1:]:
+            old_text = "".join(line[1:] + "\n" for line in hunk.splitlines() if not line.startswith("+"))
+            assert source.count("\n" + old_text) == 1, f"{patch_file.name} needs more context at {old_text}"
+        subprocess.run(["patch", "--quiet", "--fuzz=0", source_file, patch_file], check=True)

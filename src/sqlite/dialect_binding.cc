@@ -17,6 +17,7 @@ struct Binding {
   std::exception_ptr* exception;
   decltype(ScalarFunction::call) call = nullptr;
   decltype(AggregateFunction::create_state) create_state = nullptr;
+  bool has_bounded_state = false;
 };
 
 void delete_binding(void* binding) {
@@ -79,7 +80,7 @@ void step_aggregate(sqlite3_context* context, int argument_count, sqlite3_value*
     auto values = copy_arguments(argument_count, arguments);
     AggregateState& state = get_state(context, binding);
     (*state.aggregate.*step)(values);
-    state.charge.set_bytes(state.aggregate->get_held_bytes());
+    if (!binding.has_bounded_state) state.charge.set_bytes(state.aggregate->get_held_bytes());
   });
 }
 
@@ -102,6 +103,15 @@ int compare_texts(void* collation, int left_size, const void* left, int right_si
       {static_cast<const char*>(right), static_cast<size_t>(right_size)});
 }
 
+// See patches/sqlite/hash-aggregation.patch.
+int allows_hashing(const char* name) noexcept {
+  const auto is_bounded = [&](const AggregateFunction& function) {
+    return function.has_bounded_state && function.name == name;
+  };
+  return name == std::string_view("quorate_numeric") || name == std::string_view(kPaddedCollation.name) ||
+         is_enum_type(parse_declared_type(name).type) || std::ranges::any_of(get_aggregate_functions(), is_bounded);
+}
+
 template <auto kFind>
 const char* find_for_declared_types(const char* child_type, const char* parent_type) noexcept {
   return kFind(parse_declared_type(child_type), parse_declared_type(parent_type));
@@ -121,7 +131,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   for (const AggregateFunction& function : get_aggregate_functions()) {
     const int code = sqlite3_create_window_function(
         handle, function.name.c_str(), function.argument_count, kFlags,
-        new Binding{exception, nullptr, function.create_state}, step_aggregate<&Aggregate::add_row>,
+        new Binding{exception, nullptr, function.create_state, function.has_bounded_state}, step_aggregate<&Aggregate::add_row>,
         finish_aggregate, read_aggregate, step_aggregate<&Aggregate::remove_row>, delete_binding);
     if (code != SQLITE_OK) return code;
   }
@@ -138,7 +148,9 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
     const int code = sqlite3_set_clientdata(handle, name, reinterpret_cast<void*>(find), nullptr);
     if (code != SQLITE_OK) return code;
   }
-  return bind_row_functions(handle, exception);
+  const int code = sqlite3_set_clientdata(handle, "allows_hashing", reinterpret_cast<void*>(allows_hashing), nullptr);
+  if (code != SQLITE_OK) return code;
+return bind_row_functions(handle, exception);
 }
 
 ScalarCall find_scalar_call(void* user_data, void (*destroy_user_data)(void*)) {

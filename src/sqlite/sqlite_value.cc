@@ -35,8 +35,16 @@ absl::InlinedVector<Value, 5> copy_arguments(int argument_count, sqlite3_value**
   absl::InlinedVector<Value, 5> values;
   size_t byte_count = 0;
   for (sqlite3_value* argument : std::span(arguments, argument_count)) {
-    byte_count += count_content_bytes({&values.emplace_back(copy_value(argument)), 1});
+    const Datum datum = view_value(argument);
+    byte_count += datum.size;
     if (byte_count > MemoryLease::kFreeBytes) MemoryBudget::reserve_bytes(byte_count);
+    if (datum.is_text()) {
+      values.emplace_back(std::in_place_type<std::string>, datum.bytes, datum.size);  // Saves a move.
+    } else if (datum.is_integer()) {
+      values.emplace_back(datum.integer);
+    } else {
+      values.push_back(copy_datum(datum));
+    }
   }
   return values;
 }

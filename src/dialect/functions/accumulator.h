@@ -1,7 +1,7 @@
 #pragma once
 
 // Makes aggregates of states that can only grow.
-#include <deque>
+#include <list>
 
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/arguments.h"
@@ -49,14 +49,15 @@ class AccumulatingAggregate final : public Aggregate {
   }
 
   std::optional<Accumulator> accumulator_{std::in_place};
-  std::deque<std::vector<Value>> frame_;
+  std::list<std::vector<Value>> frame_;  // An empty deque would allocate.
   size_t frame_bytes_ = 0;
 };
 
 // Adds the aggregate `name` and its variant for SignatureTrait::kHasWindowVariant.
 template <typename Accumulator>
 void add_aggregate(std::vector<AggregateFunction>& functions, const std::string& name, int argument_count) {
-  functions.push_back({name, argument_count, create_state<AccumulatingAggregate<Accumulator, false>>});
+  constexpr bool kGrows = requires(const Accumulator& accumulator) { accumulator.get_held_bytes(); };
+  functions.push_back({name, argument_count, create_state<AccumulatingAggregate<Accumulator, false>>, !kGrows});
   functions.push_back(
       {name + "_window", argument_count, create_state<AccumulatingAggregate<Accumulator, true>>});
 }

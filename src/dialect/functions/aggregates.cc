@@ -1,7 +1,6 @@
 #include "dialect/functions/aggregates.h"
 
 #include <deque>
-#include <map>
 #include <numeric>
 #include <set>
 
@@ -12,6 +11,9 @@
 #include "dialect/memory_size.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
+#include <boost/container/deque.hpp>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 namespace quorate::sql {
 namespace {
@@ -51,7 +53,8 @@ class NumericSum final : public Aggregate {
 
   Decimal total_;
   int64_t row_count_ = 0;
-  std::map<int, int64_t> row_counts_by_scale_;  // The sum has the largest scale that is still in the frame.
+  // The sum has the largest scale that is still in the frame.
+  boost::container::small_flat_map<int, int64_t, 1> row_counts_by_scale_;
 };
 
 double add_float4s(double left, double right) {
@@ -92,7 +95,7 @@ class FloatSum final : public Aggregate {
 
   std::optional<double> total_ = kEmptyTotal;
   int64_t row_count_ = 0;
-  std::deque<double> frame_;
+  boost::container::deque<double> frame_;  // Unlike std::deque, it allocates nothing while it is empty.
 };
 
 // As a window function, SQLite's group_concat returns a NUL character in place of an empty text.
@@ -188,16 +191,18 @@ class SingleValue final : public Aggregate {
   std::optional<Value> value_;
 };
 
+constexpr bool kIsBounded = true;
+
 const auto kFunctions = std::to_array<AggregateFunction>({
-    {"quorate_numeric_sum", 1, create_state<NumericSum<Statistic::kSum>>},
-    {"quorate_numeric_sum", 2, create_state<NumericSum<Statistic::kSum>>},
-    {"quorate_numeric_avg", 2, create_state<NumericSum<Statistic::kAverage>>},
-    {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>},
-    {"quorate_float_sum", 1, create_state<FloatSum<Statistic::kSum, false>>},
-    {"quorate_float_avg", 1, create_state<FloatSum<Statistic::kAverage, false>>},
+    {"quorate_numeric_sum", 1, create_state<NumericSum<Statistic::kSum>>, kIsBounded},
+    {"quorate_numeric_sum", 2, create_state<NumericSum<Statistic::kSum>>, kIsBounded},
+    {"quorate_numeric_avg", 2, create_state<NumericSum<Statistic::kAverage>>, kIsBounded},
+    {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>, kIsBounded},
+    {"quorate_float_sum", 1, create_state<FloatSum<Statistic::kSum, false>>, kIsBounded},
+    {"quorate_float_avg", 1, create_state<FloatSum<Statistic::kAverage, false>>, kIsBounded},
     {"quorate_float_sum_window", 1, create_state<FloatSum<Statistic::kSum, true>>},
     {"quorate_float_avg_window", 1, create_state<FloatSum<Statistic::kAverage, true>>},
-    {"quorate_float4_sum", 1, create_state<FloatSum<Statistic::kSum, false, add_float4s>>},
+    {"quorate_float4_sum", 1, create_state<FloatSum<Statistic::kSum, false, add_float4s>>, kIsBounded},
     {"quorate_float4_sum_window", 1, create_state<FloatSum<Statistic::kSum, true, add_float4s>>},
     {"group_concat_window", 1, create_state<WindowConcatenation>},
     {"group_concat_window", 2, create_state<WindowConcatenation>},

@@ -27,6 +27,7 @@ struct AggregateFunction {
   std::string name;
   int argument_count;
   std::unique_ptr<Aggregate> (*create_state)();
+  bool has_bounded_state = false;  // If so, GROUP BY may keep the states of many groups at once.
 };
 
 template <typename State>

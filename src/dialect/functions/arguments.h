@@ -9,6 +9,7 @@
 
 #include "dialect/functions/functions.h"
 #include "dialect/types/types.h"
+#include <memory>
 
 namespace quorate::sql {
 
@@ -16,7 +17,7 @@ using Arguments = std::span<Value>;
 
 // Each converts a non-NULL argument in place, or throws SqlException.
 inline int64_t get_integer_argument(Value& argument) {
-  convert_value(argument, Type::kInt8);
+  if (!std::holds_alternative<int64_t>(argument)) convert_value(argument, Type::kInt8);
   return std::get<int64_t>(argument);
 }
 inline double get_float_argument(Value& argument) {
@@ -30,6 +31,23 @@ inline const std::string& get_text_argument(Value& argument) {
 
 inline bool is_null(const Value& value) {
   return std::holds_alternative<Null>(value);
+}
+
+// Returns `parse(text)`. Most statements pass one constant for each row, so the thread keeps the last result
+// until its next call. `parse` must depend only on `text`, and its result may point into `text`.
+template <auto parse>
+std::shared_ptr<const std::invoke_result_t<decltype(parse), std::string_view>> parse_repeated_text(std::string_view text) {
+  constexpr size_t kMaxKeptBytes = 1024;
+  using Result = std::invoke_result_t<decltype(parse), std::string_view>;
+  struct Entry {
+    explicit Entry(std::string_view source) : text(source), result(parse(text)) {}
+    std::string text;
+    Result result;
+  };
+  thread_local std::shared_ptr<const Entry> last_entry;
+  if (text.size() > kMaxKeptBytes) return std::make_shared<Result>(parse(text));
+  if (last_entry == nullptr || last_entry->text != text) last_entry = std::make_shared<Entry>(text);
+  return {last_entry, &last_entry->result};
 }
 
 inline bool get_boolean_argument(Value& argument) {

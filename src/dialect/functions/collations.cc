@@ -20,6 +20,7 @@ auto get_magnitude_key(std::string_view digits) {
 }
 
 int compare_exact_numerics(std::string_view left, std::string_view right) {
+  if (left == right) return 0;
   const bool is_negative = consume_prefix(left, "-");
   if (consume_prefix(right, "-") != is_negative) return is_negative ? -1 : 1;
   const auto order = get_magnitude_key(left) <=> get_magnitude_key(right);
@@ -131,7 +132,8 @@ int compare_values(const Value& left, const Value& right, Type type) {
     const auto* text = std::get_if<std::string>(&value);
     return text != nullptr ? std::string_view(*text) : "";
   };
-  const Collation* collation = find_collation({.declared = {type}, .is_stored_form = false});
+  if (is_text_type(type)) return get_bytes(left).compare(get_bytes(right));
+const Collation* collation = find_collation({.declared = {type}, .is_stored_form = false});
   return collation != nullptr ? collation->compare(get_bytes(left), get_bytes(right))
                               : get_bytes(left).compare(get_bytes(right));
 }

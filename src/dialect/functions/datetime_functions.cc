@@ -40,10 +40,14 @@ Value subtract_dates(Arguments arguments) {
          kMicrosecondsPerDay;
 }
 
+Interval parse_plain_interval(std::string_view text) {
+  return parse_interval(text);
+}
+
 // Takes a time, an interval, and 1 to add it or -1 to subtract it.
 template <ZoneGetter get_zone>
 Value shift_time(Arguments arguments) {
-  const Interval interval = parse_interval(get_text_argument(arguments[1]));
+  const Interval interval = *parse_repeated_text<parse_plain_interval>(get_text_argument(arguments[1]));
   return format_timestamp(add_interval(get_time_argument(arguments[0]),
                                        get_integer_argument(arguments[2]) < 0 ? -interval : interval,
                                        get_zone()));
@@ -76,6 +80,13 @@ Value compute_instant_key(Arguments arguments) {
   return format_instant_key(get_time_argument(arguments[0]), get_session_time_zone());
 }
 
+// Takes a timestamp, and returns text that compares with the stored form of each DATE as the timestamp does.
+Value compute_date_key(Arguments arguments) {
+  std::string_view text = get_text_argument(arguments[0]);
+  consume_suffix(text, " 00:00:00");
+  return std::string(text);
+}
+
 // nullif of a DATE or TIMESTAMP, and a TIMESTAMPTZ.
 Value compute_local_nullif(Arguments arguments) {
   if (arguments[0] == Value() || arguments[1] == Value()) return arguments[0];
@@ -89,6 +100,7 @@ constexpr bool kUsesTimeZone = true;
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_isfinite", 1, call_strict<test_finite>},
     {"quorate_add_days", 2, call_strict<add_days>},
+    {"quorate_date_key", 1, call_strict<compute_date_key>},
     {"quorate_add_to_days", 2, call_strict<add_to_days>},
     {"quorate_subtract_dates", 2, call_strict<subtract_dates>},
     {"quorate_add_interval", 3, call_strict<shift_time<get_utc>>},
@@ -114,7 +126,8 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
 }  // namespace
 
 int64_t get_time_argument(Value& argument) {
-  return parse_datetime(get_text_argument(argument), Type::kTimestampTz);
+  const auto* text = std::get_if<std::string>(&argument);
+  return parse_datetime(text != nullptr ? *text : get_text_argument(argument), Type::kTimestampTz);
 }
 
 Value get_local_bound(Arguments arguments) {

@@ -45,7 +45,7 @@ std::string_view find_child(std::string_view json, Value& selector, bool is_json
     }
   } else if (kind == JsonKind::kObject) {
     const std::string& key = get_text_argument(selector);
-    reader.read_container([&] { read_child(reader.read_key() == key); });
+    reader.read_container([&] { read_child(reader.read_key_equal_to(key)); });
   }
   return child;
 }

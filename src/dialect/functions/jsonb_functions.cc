@@ -23,17 +23,23 @@ std::string get_jsonb_argument(Value& argument) {
 bool contains_value(std::string_view container, std::string_view contained) {
   const JsonKind kind = get_json_kind(container);
   if (kind != get_json_kind(contained)) return false;
-  if (!is_json_container(kind)) return make_jsonb_sort_key(container) == make_jsonb_sort_key(contained);
+  if (!is_json_container(kind))
+    return container == contained || (kind == kNumber && make_jsonb_sort_key(container) == make_jsonb_sort_key(contained));
   ExecutionHost::check_interrupt();
-  const std::vector<JsonPart> parts = list_json_parts(container);
   if (kind == kObject) {
-    auto next = parts.begin();
-    return std::ranges::all_of(list_json_parts(contained), [&](const JsonPart& member) {
-      next = std::ranges::find(next, parts.end(), member.key, &JsonPart::key);
-      return next != parts.end() && contains_value(next->value, member.value);
+    const std::vector<JsonPart> members = list_json_parts(contained);
+    auto next = members.begin();
+    bool is_contained = true;
+    JsonReader reader(container);
+    reader.read_container([&] {
+      const bool is_match = reader.read_key_equal_to(next != members.end() ? std::string_view(next->key) : "") && next != members.end();
+      const std::string_view value = reader.read_value();
+      if (is_match) is_contained = is_contained && contains_value(value, next++->value);
     });
+    return is_contained && next == members.end();
   }
-  absl::flat_hash_set<std::string> scalar_keys;
+  const std::vector<JsonPart> parts = list_json_parts(container);
+absl::flat_hash_set<std::string> scalar_keys;
   ExecutionHost::reserve_memory(2 * parts.size() * sizeof(JsonPart));
   for (const JsonPart& part : parts) {
     if (!is_json_container(get_json_kind(part.value))) scalar_keys.insert(make_jsonb_sort_key(part.value));

@@ -11,6 +11,7 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/calendar.h"
 #include "dialect/types/datetime_input.h"
+#include <fmt/compile.h>
 
 namespace quorate::sql {
 namespace {
@@ -50,7 +51,7 @@ class TimeFormatter {
   Value format_pattern(std::string_view pattern) const {
     if (pattern.empty()) return {};
     std::string text;
-    for (const TimePatternItem& item : split_time_pattern(pattern)) {
+    for (const auto items = parse_repeated_text<split_time_pattern>(pattern); const TimePatternItem& item : *items) {
       std::optional<std::string> number = item.is_keyword ? format_number(item) : std::nullopt;
       if (number && !item.ordinal_suffix.empty())
         *number += format_ordinal_suffix(*number, item.ordinal_suffix);
@@ -70,10 +71,10 @@ class TimeFormatter {
   }
 
   std::optional<std::string> format_number(const TimePatternItem& item) const {
-    const std::string& name = item.name;
+    const std::string_view name = item.name;
     // A sign adds to the width, except in the fields that pass `has_fixed_width`.
     const auto pad = [&](int64_t number, size_t width, bool has_fixed_width = false) {
-      return fmt::format("{:0{}}", number,
+      return fmt::format(FMT_COMPILE("{:0{}}"), number,
                          item.is_unpadded ? 0 : width + (number < 0 && !has_fixed_width ? 1 : 0));
     };
     const auto pad_year = [&](int64_t year) {

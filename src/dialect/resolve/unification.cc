@@ -85,6 +85,16 @@ bool is_plain_operand(const Expression& operand, const TokenCursor& cursor) {
          (operand.kind == kColumn || operand.kind == kParameter || operand.kind == kLiteral);
 }
 
+// Whether `operands` has a DATE column and no other column, so that converting the others keeps all indexes.
+bool compares_date_column(Values operands) {
+  const auto is_column = [](const Expression* operand) {
+    return skip_parentheses(*operand).kind == ExpressionKind::kColumn;
+  };
+  return std::ranges::any_of(operands, is_column) && std::ranges::all_of(operands, [&](const Expression* operand) {
+           return operand->type.typing == Typing::kStrict && (!is_column(operand) || operand->get_type() == kDate);
+         });
+}
+
 bool may_be_text(const Expression* value) {
   return !value->is_flexible && (value->type.is_untyped() || is_text_type(value->get_type()));
 }
@@ -365,6 +375,13 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
   if (is_text_type(common.type.type)) common.type = {prepare_text_operands(operands, token_index)};
   if (is_float_type(common.type.type)) {
     convert_float_operands(operands, common.type);
+  } else if (has_strict_typing() && compares_date_column(operands) &&
+             (common.type.type == kTimestamp || (common.type.type == kTimestampTz && runs_in_utc()))) {
+    for (Expression* operand : operands) {
+      if (operand->get_type() == kDate) continue;
+      convert_to(*operand, common.type, CastContext::kImplicit);
+      wrap_value(*operand, "quorate_date_key(", ")", {{kDate}});
+    }
   } else {
     for (Expression* operand : operands) convert_operand(*operand, common.type);
   }

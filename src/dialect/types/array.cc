@@ -15,6 +15,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/jsonb.h"
 #include "dialect/types/wire_format.h"
+#include <charconv>
 
 namespace quorate::sql {
 namespace {
@@ -55,12 +56,37 @@ std::optional<std::vector<Value>> parse_array_literal(std::string_view text) {
   return text.empty() ? std::optional(std::move(elements)) : std::nullopt;
 }
 
+// Reads the usual output of format_array, which has only integers and ASCII strings without escapes.
+std::optional<std::vector<Value>> parse_plain_array(std::string_view text) {
+  if (!consume_prefix(text, "[") || !consume_suffix(text, "]")) return std::nullopt;
+  std::vector<Value> elements;
+  elements.reserve(std::min<size_t>(text.size() / 2 + 1, 8));
+  do {
+    if (consume_prefix(text, "\"")) {
+      const auto end = std::ranges::find_if(text, [](char character) {
+        return character == '"' || character == '\\' || static_cast<signed char>(character) < ' ';
+      });
+      if (end == text.end() || *end != '"') return std::nullopt;
+      elements.emplace_back(std::in_place_type<std::string>, text.begin(), end);
+      text = {end + 1, text.end()};
+    } else {
+      int64_t integer = 0;
+      const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
+      if (error != std::errc() || (text[text.starts_with('-') ? 1 : 0] == '0' && end != text.begin() + 1)) return std::nullopt;
+      elements.emplace_back(integer);
+      text = {end, text.end()};
+    }
+  } while (consume_prefix(text, ","));
+  return text.empty() ? std::optional(std::move(elements)) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::vector<Value>> parse_stored_array(std::string_view text) {
+  if (std::optional<std::vector<Value>> elements = parse_plain_array(text)) return elements;
   boost::json::error_code error;
   const boost::json::value document = boost::json::parse(text, error);
-  if (error || !document.is_array()) return std::nullopt;
+if (error || !document.is_array()) return std::nullopt;
   std::vector<Value> elements;
   elements.reserve(document.get_array().size());
   for (const boost::json::value& element : document.get_array()) {

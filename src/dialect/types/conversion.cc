@@ -115,7 +115,7 @@ void convert_to_boolean(Value& value) {
   const std::string word = to_lower(strip_whitespace(text));
   const auto abbreviates = [&](std::string_view name) { return !word.empty() && name.starts_with(word); };
   const bool is_true = abbreviates("true") || abbreviates("yes") || word == "on" || word == "1";
-  if (!is_true && !abbreviates("false") && !abbreviates("no") && word != "off" && word != "0") {
+  if (!is_true && !abbreviates("false") && !abbreviates("no") && word != "off" && word != "of" && word != "0") {
     throw_invalid_input(text, Type::kBoolean);
   }
   value = int64_t{is_true};
@@ -212,6 +212,7 @@ void prepare_text_source(std::string& text, Type source, const DeclaredType& dec
   }
   if (!is_zone_dependent(source, target)) return;
   if (source == Type::kTimestampTz) {
+    if (zone.is_utc() && is_datetime_type(target) && !text.starts_with(kYear10000Prefix)) return;
     text = format_local_timestamp(parse_datetime(text, source), zone);
     // The logs of earlier releases record this SQLSTATE.
     if (is_datetime_type(target) && (text.starts_with("10000") || text.ends_with("BC"))) {

@@ -1,6 +1,6 @@
 #include "dialect/types/datetime.h"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <cmath>
 
@@ -10,6 +10,7 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/datetime_input.h"
 #include "dialect/types/types.h"
+#include <chrono>
 
 namespace quorate::sql {
 namespace {
@@ -20,6 +21,12 @@ constexpr int64_t kEndTimeUs = (absl::CivilSecond(10000, 1, 1, 0, 0, 0) - kEpoch
 
 int64_t get_whole_seconds(int64_t time_us) {
   return (time_us - get_time_remainder(time_us, kMicrosecondsPerSecond)) / kMicrosecondsPerSecond;
+}
+
+// absl::CivilSecond would take several times as long.
+std::chrono::year_month_day get_date(int64_t time_us) {
+  return std::chrono::floor<std::chrono::days>(std::chrono::sys_time<std::chrono::microseconds>(
+      std::chrono::microseconds(require_finite_time(time_us))));
 }
 
 // Converts the time `local_us`, which has the offset `offset_us`, to UTC.
@@ -41,13 +48,13 @@ class IsoParser {
     const int64_t time_of_day_us =
         consume_prefix(rest_, " ") || consume_prefix(rest_, "T") ? read_time_of_day() : 0;
     const std::optional<int64_t> offset_us = read_offset();
-    const absl::CivilDay date(year, month, day);
-    if (is_valid_ && rest_.empty() && year == 9999 && month == 13 && day == 1 && type == Type::kTimestampTz &&
+    const auto date = std::chrono::year(year) / month / day;
+if (is_valid_ && rest_.empty() && year == 9999 && month == 13 && day == 1 && type == Type::kTimestampTz &&
         !offset_us && zone.is_utc())
       return kEndTimeUs + time_of_day_us;
-    if (!is_valid_ || !rest_.empty() || year == 0 || date.month() != month || date.day() != day)
+    if (!is_valid_ || !rest_.empty() || year == 0 || !date.ok())
       return std::nullopt;
-    const int64_t date_us = get_time_us(date);
+    const int64_t date_us = std::chrono::sys_days(date).time_since_epoch().count() * kMicrosecondsPerDay;
     if (type == Type::kDate) return date_us;
     if (type == Type::kTimestamp) return add_time_units(date_us, time_of_day_us, 1);
     return offset_us ? subtract_offset(date_us + time_of_day_us, *offset_us)
@@ -60,13 +67,13 @@ class IsoParser {
   }
 
  private:
-  int read_number(std::string_view prefix, size_t digit_count, int max_value) {
+  [[gnu::always_inline]] int read_number(std::string_view prefix, size_t digit_count, int max_value) {
     is_valid_ = is_valid_ && consume_prefix(rest_, prefix) && rest_.size() >= digit_count;
     if (!is_valid_) return 0;
     int number = 0;
-    for (const char digit : rest_.substr(0, digit_count)) {
-      is_valid_ &= absl::ascii_isdigit(digit);
-      number = number * 10 + (digit - '0');
+    for (size_t index = 0; index < digit_count; ++index) {
+      is_valid_ &= absl::ascii_isdigit(rest_[index]);
+      number = number * 10 + (rest_[index] - '0');
     }
     rest_.remove_prefix(digit_count);
     is_valid_ &= number <= max_value;
@@ -118,16 +125,24 @@ int64_t require_finite_time(int64_t time_us) {
 
 std::string format_datetime(int64_t time_us, Type type) {
   if (is_infinite_time(time_us)) return time_us < 0 ? "-infinity" : "infinity";
-  const absl::CivilSecond time = get_civil_time(time_us);
+  const std::chrono::year_month_day date = get_date(time_us);
+  const int64_t time_of_day_us = get_time_remainder(time_us, kMicrosecondsPerDay);
+  std::array text = std::to_array("0000-00-00 00:00:00.000000");
+  const auto write_digits = [&](size_t end_offset, size_t digit_count, uint32_t number) {
+    for (; digit_count > 0; --digit_count, number /= 10) text[--end_offset] = static_cast<char>('0' + number % 10);
+  };
   const bool is_past_last_year = time_us >= kEndTimeUs;
-  std::string text = fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}"), time.year() - (is_past_last_year ? 1 : 0),
-                                 time.month() + (is_past_last_year ? 12 : 0), time.day());
-  if (type == Type::kDate) return text;
-  fmt::format_to(std::back_inserter(text), FMT_COMPILE(" {:02}:{:02}:{:02}.{:06}"), time.hour(),
-                 time.minute(), time.second(), get_time_remainder(time_us, kMicrosecondsPerSecond));
-  while (text.back() == '0') text.pop_back();
-  if (text.back() == '.') text.pop_back();
-  return text;
+  write_digits(4, 4, static_cast<int>(date.year()) - (is_past_last_year ? 1 : 0));
+  write_digits(7, 2, static_cast<unsigned>(date.month()) + (is_past_last_year ? 12 : 0));
+  write_digits(10, 2, static_cast<unsigned>(date.day()));
+  if (type == Type::kDate) return {text.data(), 10};
+  const auto second_count = static_cast<uint32_t>(time_of_day_us / kMicrosecondsPerSecond);
+  write_digits(13, 2, second_count / 3600);
+  write_digits(16, 2, second_count / 60 % 60);
+  write_digits(19, 2, second_count % 60);
+  if (time_of_day_us % kMicrosecondsPerSecond == 0) return {text.data(), 19};
+  write_digits(26, 6, time_of_day_us % kMicrosecondsPerSecond);
+  return {text.data(), std::string_view(text.data()).find_last_not_of('0') + 1};
 }
 
 std::string format_local_timestamp(int64_t time_us, TimeZone zone) {
@@ -175,8 +190,8 @@ int64_t round_time(int64_t time_us, int digit_count, int64_t origin_us) {
 }
 
 int64_t convert_to_local(int64_t time_us, TimeZone zone) {
-  if (is_infinite_time(time_us)) return time_us;
-  return time_us + zone.get_offset_at_utc(get_whole_seconds(time_us)) * kMicrosecondsPerSecond;
+  if (is_infinite_time(time_us) || zone.is_utc()) return time_us;
+ return time_us + zone.get_offset_at_utc(get_whole_seconds(time_us)) * kMicrosecondsPerSecond;
 }
 
 int64_t convert_to_utc(int64_t local_us, TimeZone zone) {
@@ -197,7 +212,10 @@ int64_t get_time_remainder(int64_t time_us, int64_t unit_us) {
 }
 
 absl::CivilSecond get_civil_time(int64_t time_us) {
-  return kEpoch + get_whole_seconds(time_us);
+  const std::chrono::year_month_day date = get_date(time_us);
+  const int64_t second_count = get_time_remainder(time_us, kMicrosecondsPerDay) / kMicrosecondsPerSecond;
+  return absl::CivilSecond(static_cast<int>(date.year()), static_cast<unsigned>(date.month()),
+                           static_cast<unsigned>(date.day()), second_count / 3600, second_count / 60 % 60, second_count % 60);
 }
 
 int64_t get_time_us(absl::CivilSecond civil_time) {

@@ -59,6 +59,32 @@ std::optional<ScaledWord> parse_short_decimal(std::string_view text) {
   return ScaledWord{is_negative ? -magnitude : magnitude, scale.value_or(0)};
 }
 
+// `scale` and `padding_count`, the number of added zeros, are at most kWordDigits together.
+std::string format_word(uint64_t magnitude, bool is_negative, int scale, int padding_count) {
+  std::array<char, 2 * kWordDigits + 8> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  char* first = buffer.end();
+  for (int index = 0; index < padding_count; ++index) *--first = '0';
+  for (int index = 0; index < scale; ++index, magnitude /= 10) *--first = static_cast<char>('0' + magnitude % 10);
+  if (first != buffer.end()) *--first = '.';
+  do {
+    *--first = static_cast<char>('0' + magnitude % 10);
+  } while ((magnitude /= 10) != 0);
+  if (is_negative) *--first = '-';
+  return {first, buffer.end()};
+}
+
+template <typename Integer>
+Integer divide_rounded(const Integer& dividend, const Integer& divisor, Decimal::Rounding rounding) {
+  using enum Decimal::Rounding;
+  const auto get_magnitude = [](const Integer& number) { return number < 0 ? Integer(-number) : number; };
+  const Integer quotient = dividend / divisor;
+  const Integer remainder = get_magnitude(dividend - quotient * divisor);
+  const bool is_negative = (dividend < 0) != (divisor < 0);
+  const bool moves_away_from_zero = rounding == kHalfAwayFromZero ? 2 * remainder >= get_magnitude(divisor)
+                                                                  : remainder != 0 && rounding == (is_negative ? kDown : kUp);
+  return quotient + (!moves_away_from_zero ? 0 : is_negative ? -1 : 1);
+}
+
 }  // namespace
 
 void throw_division_by_zero() {
@@ -83,6 +109,24 @@ Decimal::Decimal(Coefficient coefficient, int scale)
   if (scale < 0) coefficient_ = shift_left(coefficient_, -scale);
   const bool is_large = !has_one_word() && msb(abs(coefficient_)) > size_t{3} * limits::kMaxComputedDigits;
   if (is_large && count_integer_digits() > limits::kMaxComputedDigits) throw_numeric_overflow();
+}
+
+inline Decimal::Decimal(Unchecked /*tag*/, Wide coefficient, int scale) : scale_(scale) {
+  if (coefficient == static_cast<int64_t>(coefficient)) {
+    coefficient_ = static_cast<int64_t>(coefficient);
+  } else {
+    coefficient_ = coefficient;
+  }
+}
+
+inline bool Decimal::is_short() const {
+  return has_one_word() && std::in_range<int64_t>(*coefficient_.backend().limbs()) && scale_ <= kWordDigits;
+}
+
+inline Decimal::Wide Decimal::get_wide(int scale) const {
+  // The backend stores the magnitude and the sign separately.
+  const auto magnitude = static_cast<int64_t>(*coefficient_.backend().limbs());
+  return Wide{coefficient_.backend().sign() ? -magnitude : magnitude} * kPowersOfTen[scale - scale_];
 }
 
 Decimal::Coefficient Decimal::shift_left(const Coefficient& coefficient, int digit_count) {
@@ -121,22 +165,28 @@ std::optional<Decimal> Decimal::parse_text(std::string_view text) {
 Decimal Decimal::convert_from_value(const Value& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return Decimal(*integer);
   if (const auto* real = std::get_if<double>(&value)) {
-    if (const auto word = find_short_decimal(*real)) return {word->coefficient, word->scale};
+    if (const auto word = find_short_decimal(*real)) return {Unchecked(), word->coefficient, word->scale};
     return convert_from_value(fmt::format("{:.{}g}", *real, limits::kMaxNumericDigits));
   }
   if (std::holds_alternative<Blob>(value))
     throw SqlException(sqlstate::kDatatypeMismatch, "cannot convert a blob to type numeric");
   const auto& text = std::get<std::string>(value);
-  if (const auto word = parse_short_decimal(text)) return {word->coefficient, word->scale};
+  if (const auto word = parse_short_decimal(text)) return {Unchecked(), word->coefficient, word->scale};
   if (std::optional<Decimal> decimal = parse_text(strip_whitespace(text))) return std::move(*decimal);
   throw SqlException(sqlstate::kInvalidTextRepresentation,
                      "invalid input syntax for type numeric: " + quote_for_message(text));
 }
 
 Decimal Decimal::operator+(const Decimal& other) const {
-  if (scale_ == other.scale_) return {coefficient_ + other.coefficient_, scale_};
   const int scale = std::max(scale_, other.scale_);
+  if (is_short() && other.is_short()) return {Unchecked(), get_wide(scale) + other.get_wide(scale), scale};
   return {get_coefficient(scale) + other.get_coefficient(scale), scale};
+}
+
+Decimal Decimal::operator-(const Decimal& other) const {
+  const int scale = std::max(scale_, other.scale_);
+  if (is_short() && other.is_short()) return {Unchecked(), get_wide(scale) - other.get_wide(scale), scale};
+  return *this + -other;
 }
 
 Decimal& Decimal::operator+=(const Decimal& other) {
@@ -146,13 +196,19 @@ Decimal& Decimal::operator+=(const Decimal& other) {
 }
 
 Decimal Decimal::operator*(const Decimal& other) const {
-  return {coefficient_ * other.coefficient_, scale_ + other.scale_};
+  if (is_short() && other.is_short())
+    return {Unchecked(), get_wide(scale_) * other.get_wide(other.scale_), scale_ + other.scale_};
+return {coefficient_ * other.coefficient_, scale_ + other.scale_};
 }
 
 std::pair<int, int64_t> Decimal::get_leading_group() const {
   if (is_zero()) return {0, 0};
   const int exponent = (count_integer_digits() - 1) >> 2;  // Divides by kGroupDigits, and rounds down.
-  return {exponent, (abs(coefficient_) * kPowersOfTen[kGroupDigits] /
+  if (const int shift = scale_ + kGroupDigits * exponent; is_short()) {
+    const auto magnitude = static_cast<int64_t>(*coefficient_.backend().limbs());
+    return {exponent, shift >= 0 ? magnitude / kPowersOfTen[shift] : magnitude * kPowersOfTen[-shift]};
+  }
+return {exponent, (abs(coefficient_) * kPowersOfTen[kGroupDigits] /
                      shift_left(1, scale_ + kGroupDigits * (exponent + 1)))
                         .convert_to<int64_t>()};
 }
@@ -164,7 +220,11 @@ Decimal Decimal::operator/(const Decimal& divisor) const {
   const int scale =
       choose_inexact_scale(kGroupDigits * (exponent - divisor_exponent - (group <= divisor_group ? 1 : 0)),
                            std::max(scale_, divisor.scale_));
-  // One more digit decides the rounding.
+  const int shift = scale + divisor.scale_ - scale_;
+  if (Wide dividend = 0; is_short() && divisor.is_short() && shift <= 2 * kWordDigits &&
+                         !__builtin_mul_overflow(get_wide(scale_), Wide{kPowersOfTen[shift / 2]} * kPowersOfTen[shift - shift / 2], &dividend))
+    return {Unchecked(), divide_rounded(dividend, divisor.get_wide(divisor.scale_), Rounding::kHalfAwayFromZero), scale};
+// One more digit decides the rounding.
   return Decimal(
              shift_left(coefficient_, scale + 1 + divisor.scale_) / shift_left(divisor.coefficient_, scale_),
              scale + 1)
@@ -179,36 +239,38 @@ Decimal Decimal::operator%(const Decimal& divisor) const {
 
 std::strong_ordering Decimal::operator<=>(const Decimal& other) const {
   const int scale = std::max(scale_, other.scale_);
+  if (is_short() && other.is_short()) return get_wide(scale) <=> other.get_wide(scale);
   return get_coefficient(scale).compare(other.get_coefficient(scale)) <=> 0;
 }
 
 Decimal Decimal::round_to_scale(int scale, Rounding rounding) const {
   if (scale > limits::kMaxComputedDigits) throw_numeric_overflow();
+  if (is_short() && scale >= scale_ && scale <= kWordDigits) return {Unchecked(), get_wide(scale), scale};
   if (scale >= scale_) return {get_coefficient(scale), scale};
   if (scale < -limits::kMaxComputedDigits) return {};
-  const Coefficient unit = shift_left(1, scale_ - scale);
-  const Coefficient remainder = coefficient_ % unit;
-  const bool moves_away_from_zero = (rounding == Rounding::kHalfAwayFromZero && 2 * abs(remainder) >= unit) ||
-                                    (rounding == Rounding::kDown && remainder < 0) ||
-                                    (rounding == Rounding::kUp && remainder > 0);
-  return {coefficient_ / unit + (moves_away_from_zero ? get_sign() : 0), scale};
+  if (is_short() && scale >= 0)
+    return {Unchecked(), divide_rounded(static_cast<int64_t>(get_wide(scale_)), kPowersOfTen[scale_ - scale], rounding), scale};
+  return {divide_rounded(coefficient_, shift_left(1, scale_ - scale), rounding), scale};
 }
 
 Decimal Decimal::round_to_storable() const {
   return round_to_scale(std::clamp(limits::kMaxNumericDigits - count_integer_digits(), 0, scale_));
 }
 
-std::string Decimal::format_digits() const {
-  // The backend stores the magnitude and the sign separately.
-  return has_one_word() ? fmt::format_int(*coefficient_.backend().limbs()).str() : abs(coefficient_).str();
-}
 
 int Decimal::count_integer_digits() const {
-  return is_zero() ? 0 : static_cast<int>(format_digits().size()) - scale_;
+  if (is_zero()) return 0;
+  const size_t digit_count = is_short() ? std::ranges::upper_bound(kPowersOfTen, static_cast<int64_t>(*coefficient_.backend().limbs())) - kPowersOfTen.begin()
+                                        : abs(coefficient_).str().size();
+  return static_cast<int>(digit_count) - scale_;
 }
 
 std::optional<int64_t> Decimal::get_integer() const {
-  const Coefficient unit = shift_left(1, scale_);
+  if (is_short()) {
+    const auto [quotient, remainder] = std::div(static_cast<int64_t>(get_wide(scale_)), kPowersOfTen[scale_]);
+    return remainder == 0 ? std::optional(quotient) : std::nullopt;
+  }
+const Coefficient unit = shift_left(1, scale_);
   const auto integer = (coefficient_ / unit).convert_to<int64_t>();
   return unit * integer == coefficient_ ? std::optional(integer) : std::nullopt;
 }
@@ -216,6 +278,9 @@ std::optional<int64_t> Decimal::get_integer() const {
 Value Decimal::convert_to_value() const {
   constexpr int kMinExponent = -300;  // Keeps to the range of normal doubles.
   if (const std::optional<int64_t> integer = get_integer()) return *integer;
+  // The division is correctly rounded, since both operands are exact.
+  if (is_short() && std::cmp_less(*coefficient_.backend().limbs(), kPowersOfTen[limits::kMaxNumericDigits]))
+    return static_cast<double>(static_cast<int64_t>(get_wide(scale_))) / static_cast<double>(kPowersOfTen[scale_]);
   std::string text = format_text(1);
   text.erase(text.find_last_not_of('0') + 1);
   const int integer_digit_count = count_integer_digits();
@@ -228,7 +293,9 @@ Value Decimal::convert_to_value() const {
 }
 
 std::string Decimal::format_text(int min_scale) const {
-  const std::string digits = format_digits();
+  if (has_one_word() && std::max(scale_, min_scale) <= kWordDigits)
+    return format_word(*coefficient_.backend().limbs(), get_sign() < 0, scale_, std::max(min_scale - scale_, 0));
+  const std::string digits = abs(coefficient_).str();
   const size_t fraction_size = std::max(scale_, min_scale);
   const size_t whole_digit_count = digits.size() - std::min<size_t>(digits.size(), scale_);
   const size_t point_offset = (get_sign() < 0 ? 1 : 0) + std::max<size_t>(whole_digit_count, 1);

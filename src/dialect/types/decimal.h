@@ -28,7 +28,7 @@ class Decimal {
   Decimal operator-() const { return {-coefficient_, scale_}; }
   Decimal operator+(const Decimal& other) const;
   Decimal& operator+=(const Decimal& other);
-  Decimal operator-(const Decimal& other) const { return *this + -other; }
+  Decimal operator-(const Decimal& other) const;
   Decimal operator*(const Decimal& other) const;
   // Rounds the quotient to at least 16 significant digits. Both throw 22012 for a zero divisor.
   Decimal operator/(const Decimal& divisor) const;
@@ -61,12 +61,20 @@ class Decimal {
   using Coefficient =
       boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
 
-  // Makes a negative scale 0.
+  // The usual numbers are computed in 128 bits, which is several times faster than a Coefficient.
+  using Wide = __int128;
+  struct Unchecked {};
+  Decimal(Unchecked, Wide coefficient, int scale);
+  // Whether the coefficient fits an int64_t, and the scale is at most 18.
+  bool is_short() const;
+  // Requires is_short, and a `scale` that exceeds the own one by at most 18.
+  Wide get_wide(int scale) const;
+// Makes a negative scale 0.
   Decimal(Coefficient coefficient, int scale);
   static Coefficient shift_left(const Coefficient& coefficient, int digit_count);
   Coefficient get_coefficient(int scale) const { return shift_left(coefficient_, scale - scale_); }
   bool has_one_word() const { return coefficient_.backend().size() == 1; }
-  std::string format_digits() const;
+  
   // The exponent and the first digit in base 10,000, by which PostgreSQL chooses a quotient's scale.
   std::pair<int, int64_t> get_leading_group() const;
 

@@ -15,8 +15,17 @@ namespace quorate::sql {
 namespace {
 
 std::string_view skip_whitespace(std::string_view text) {
-  return text.substr(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  const auto is_whitespace = [](char character) {
+    return character <= ' ' && (character == ' ' || character == '\t' || character == '\r' || character == '\n');
+  };
+  while (!text.empty() && is_whitespace(text.front())) text.remove_prefix(1);
+  return text;
 }
+
+// Whether a string holds `character` as it is.
+constexpr auto is_plain = [](char character) {
+  return character != '"' && character != '\\' && static_cast<uint8_t>(character) >= ' ';
+};
 
 }  // namespace
 
@@ -53,6 +62,7 @@ std::string_view JsonReader::read_value() {
 std::string JsonReader::read_string() {
   if (peek_kind() != JsonKind::kString) throw_syntax_error();
   const std::string_view source = read_value();
+  if (!contains_character(source, '\\')) return std::string(source.substr(1, source.size() - 2));
   std::string text;
   try {
     for (size_t offset = 1; offset + 1 < source.size();) {
@@ -75,6 +85,13 @@ std::string JsonReader::read_key() {
   return key;
 }
 
+bool JsonReader::read_key_equal_to(std::string_view key) {
+  if (peek_kind() != JsonKind::kString) throw_syntax_error();
+  const std::string_view source = read_value();
+  expect_character(':');
+  return contains_character(source, '\\') ? JsonReader(source).read_string() == key : source.substr(1, source.size() - 2) == key;
+}
+
 void JsonReader::check_end() const {
   if (!skip_whitespace(rest_).empty()) throw_syntax_error();
 }
@@ -92,7 +109,9 @@ char JsonReader::open_container() {
 
 bool JsonReader::accept_character(char character) {
   rest_ = skip_whitespace(rest_);
-  return consume_prefix(rest_, {&character, 1});
+  if (!rest_.starts_with(character)) return false;
+  rest_.remove_prefix(1);
+  return true;
 }
 
 void JsonReader::expect_character(char character) {
@@ -101,7 +120,9 @@ void JsonReader::expect_character(char character) {
 
 void JsonReader::skip_string() {
   expect_character('"');
-  while (!consume_prefix(rest_, "\"")) {
+  while (true) {
+    rest_ = {std::ranges::find_if_not(rest_, is_plain), rest_.end()};
+    if (consume_prefix(rest_, "\"")) return;
     const bool is_escaped = consume_prefix(rest_, "\\");
     if (rest_.empty() || static_cast<uint8_t>(rest_.front()) < ' ') throw_syntax_error();
     if (is_escaped && !contains_character("\"\\/bfnrt", rest_.front()) &&
@@ -123,7 +144,7 @@ void JsonReader::skip_number() {
 }
 
 void JsonReader::skip_digits() {
-  const auto digit_count = std::ranges::find_if_not(rest_, absl::ascii_isdigit) - rest_.begin();
+  const auto digit_count = std::ranges::find_if_not(rest_, [](char digit) { return absl::ascii_isdigit(digit); }) - rest_.begin();
   if (digit_count == 0) throw_syntax_error();
   rest_.remove_prefix(digit_count);
 }
@@ -139,7 +160,11 @@ void check_json(std::string_view text) {
 }
 
 void append_json_string(std::string& output, std::string_view text) {
-  output += boost::json::serialize(boost::json::string_view(text));
+  if (std::ranges::all_of(text, is_plain)) {
+    ((output += '"') += text) += '"';
+  } else {
+    output += boost::json::serialize(boost::json::string_view(text));
+  }
 }
 
 }  // namespace quorate::sql

@@ -34,6 +34,8 @@ class JsonReader {
     --depth_;
   }
   std::string read_key();
+  // Like read_key() == key, without a copy.
+  bool read_key_equal_to(std::string_view key);
 
   // Throws unless only white space remains.
   void check_end() const;

@@ -11,6 +11,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/json_reader.h"
+#include "base/limits.h"
 
 namespace quorate::sql {
 namespace {
@@ -149,6 +150,46 @@ class Normalizer {
   size_t number_bytes_ = 0;
 };
 
+// Consumes a value that Normalizer would leave unchanged, and its spaces too if it returns true. It may return false
+// for such a value, and does so for malformed text.
+bool skip_normalized_value(std::string_view& rest, size_t depth) {
+  const auto skip_string = [&] {
+    const auto end = std::find_if(rest.begin() + 1, rest.end(), [](char character) {
+      return character == '"' || character == '\\' || static_cast<uint8_t>(character) < ' ';
+    });
+    if (end == rest.end() || *end != '"') return false;
+    rest = {end + 1, rest.end()};
+    return true;
+  };
+  const auto skip_digits = [&] {
+    const auto end = std::ranges::find_if_not(rest, [](char digit) { return absl::ascii_isdigit(digit); });
+    const ptrdiff_t digit_count = end - rest.begin();
+    rest = {end, rest.end()};
+    return digit_count > 0 && digit_count <= kMaxFractionDigits;
+  };
+  if (rest.empty() || depth >= limits::kMaxJsonDepth) return false;
+  if (rest.front() == '"') return skip_string();
+  if (rest.front() != '[' && rest.front() != '{') {
+    if (rest.front() > '9') return consume_prefix(rest, "null") || consume_prefix(rest, "true") || consume_prefix(rest, "false");
+    const bool is_negative = consume_prefix(rest, "-");
+    return (consume_prefix(rest, "0") ? !is_negative : skip_digits()) && (!consume_prefix(rest, ".") || skip_digits());
+  }
+  const bool is_object = rest.front() == '{';
+  const char closing_bracket = is_object ? '}' : ']';
+  rest.remove_prefix(1);
+  std::string_view previous_key;
+  for (bool has_item = !rest.starts_with(closing_bracket); has_item; has_item = consume_prefix(rest, ", ")) {
+    if (const char* begin = rest.data(); is_object) {
+      if (!rest.starts_with('"') || !skip_string()) return false;
+      const std::string_view key(begin, rest.data());
+      if (std::pair(key.size(), key) <= std::pair(previous_key.size(), previous_key) || !consume_prefix(rest, ": ")) return false;
+      previous_key = key;
+    }
+    if (!skip_normalized_value(rest, depth + 1)) return false;
+  }
+  return consume_prefix(rest, {&closing_bracket, 1});
+}
+
 std::string format_ordered_count(size_t count) {
   return {static_cast<char>(count >> 24), static_cast<char>(count >> 16), static_cast<char>(count >> 8),
           static_cast<char>(count)};
@@ -199,6 +240,8 @@ void append_sort_key(std::string& key, JsonReader& reader) {
 }  // namespace
 
 std::string normalize_jsonb(std::string_view json) {
+  // Most stored values are normalized already.
+  if (std::string_view rest = json; skip_normalized_value(rest, 0) && rest.empty()) return std::string(json);
   JsonReader reader(json);
   std::string text;
   Normalizer(reader).append_value(text);

@@ -77,3 +77,5 @@ SET TIME ZONE 'Europe/Berlin'; INSERT INTO w (id, d, ts, z) VALUES (1, '9999-12-
 
 -- expect: error
 CREATE INDEX by_order ON w (id) WHERE ts > z;
+-- expect: answer
+SELECT id, d < '2026-04-15 00:00'::timestamp, d <= '2026-04-15 00:00'::timestamp, d = '2026-04-15 00:00:00.1'::timestamp, d < DATE '2026-04-15' + INTERVAL '1 us', d BETWEEN '2024-01-31'::timestamptz AND 'infinity'::timestamp, d IN ('2024-01-31'::timestamp, '2026-04-15 10:00'::timestamp), d IN (SELECT date_trunc('day', ts) FROM t) FROM t ORDER BY id;
