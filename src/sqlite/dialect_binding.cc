@@ -109,7 +109,8 @@ int allows_hashing(const char* name) noexcept {
     return function.has_bounded_state && function.name == name;
   };
   return name == std::string_view("quorate_numeric") || name == std::string_view(kPaddedCollation.name) ||
-         is_enum_type(parse_declared_type(name).type) || std::ranges::any_of(get_aggregate_functions(), is_bounded);
+         is_enum_type(parse_declared_type(name).type) ||
+         std::ranges::any_of(get_aggregate_functions(), is_bounded);
 }
 
 template <auto kFind>
@@ -131,8 +132,9 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   for (const AggregateFunction& function : get_aggregate_functions()) {
     const int code = sqlite3_create_window_function(
         handle, function.name.c_str(), function.argument_count, kFlags,
-        new Binding{exception, nullptr, function.create_state, function.has_bounded_state}, step_aggregate<&Aggregate::add_row>,
-        finish_aggregate, read_aggregate, step_aggregate<&Aggregate::remove_row>, delete_binding);
+        new Binding{exception, nullptr, function.create_state, function.has_bounded_state},
+        step_aggregate<&Aggregate::add_row>, finish_aggregate, read_aggregate,
+        step_aggregate<&Aggregate::remove_row>, delete_binding);
     if (code != SQLITE_OK) return code;
   }
   for (const Collation& collation : get_collations()) {
@@ -148,9 +150,10 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
     const int code = sqlite3_set_clientdata(handle, name, reinterpret_cast<void*>(find), nullptr);
     if (code != SQLITE_OK) return code;
   }
-  const int code = sqlite3_set_clientdata(handle, "allows_hashing", reinterpret_cast<void*>(allows_hashing), nullptr);
+  const int code =
+      sqlite3_set_clientdata(handle, "allows_hashing", reinterpret_cast<void*>(allows_hashing), nullptr);
   if (code != SQLITE_OK) return code;
-return bind_row_functions(handle, exception);
+  return bind_row_functions(handle, exception);
 }
 
 ScalarCall find_scalar_call(void* user_data, void (*destroy_user_data)(void*)) {

@@ -57,7 +57,8 @@ class AccumulatingAggregate final : public Aggregate {
 template <typename Accumulator>
 void add_aggregate(std::vector<AggregateFunction>& functions, const std::string& name, int argument_count) {
   constexpr bool kGrows = requires(const Accumulator& accumulator) { accumulator.get_held_bytes(); };
-  functions.push_back({name, argument_count, create_state<AccumulatingAggregate<Accumulator, false>>, !kGrows});
+  functions.push_back(
+      {name, argument_count, create_state<AccumulatingAggregate<Accumulator, false>>, !kGrows});
   functions.push_back(
       {name + "_window", argument_count, create_state<AccumulatingAggregate<Accumulator, true>>});
 }

@@ -1,5 +1,8 @@
 #include "dialect/functions/aggregates.h"
 
+#include <boost/container/deque.hpp>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <numeric>
 #include <set>
@@ -11,9 +14,6 @@
 #include "dialect/memory_size.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
-#include <boost/container/deque.hpp>
-#include <boost/container/flat_map.hpp>
-#include <boost/container/small_vector.hpp>
 
 namespace quorate::sql {
 namespace {

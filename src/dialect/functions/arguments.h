@@ -5,11 +5,11 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <vector>
 
 #include "dialect/functions/functions.h"
 #include "dialect/types/types.h"
-#include <memory>
 
 namespace quorate::sql {
 
@@ -36,7 +36,8 @@ inline bool is_null(const Value& value) {
 // Returns `parse(text)`. Most statements pass one constant for each row, so the thread keeps the last result
 // until its next call. `parse` must depend only on `text`, and its result may point into `text`.
 template <auto parse>
-std::shared_ptr<const std::invoke_result_t<decltype(parse), std::string_view>> parse_repeated_text(std::string_view text) {
+std::shared_ptr<const std::invoke_result_t<decltype(parse), std::string_view>> parse_repeated_text(
+    std::string_view text) {
   constexpr size_t kMaxKeptBytes = 1024;
   using Result = std::invoke_result_t<decltype(parse), std::string_view>;
   struct Entry {

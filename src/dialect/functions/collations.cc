@@ -133,7 +133,7 @@ int compare_values(const Value& left, const Value& right, Type type) {
     return text != nullptr ? std::string_view(*text) : "";
   };
   if (is_text_type(type)) return get_bytes(left).compare(get_bytes(right));
-const Collation* collation = find_collation({.declared = {type}, .is_stored_form = false});
+  const Collation* collation = find_collation({.declared = {type}, .is_stored_form = false});
   return collation != nullptr ? collation->compare(get_bytes(left), get_bytes(right))
                               : get_bytes(left).compare(get_bytes(right));
 }

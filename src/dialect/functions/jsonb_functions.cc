@@ -24,7 +24,8 @@ bool contains_value(std::string_view container, std::string_view contained) {
   const JsonKind kind = get_json_kind(container);
   if (kind != get_json_kind(contained)) return false;
   if (!is_json_container(kind))
-    return container == contained || (kind == kNumber && make_jsonb_sort_key(container) == make_jsonb_sort_key(contained));
+    return container == contained ||
+           (kind == kNumber && make_jsonb_sort_key(container) == make_jsonb_sort_key(contained));
   ExecutionHost::check_interrupt();
   if (kind == kObject) {
     const std::vector<JsonPart> members = list_json_parts(contained);
@@ -32,14 +33,16 @@ bool contains_value(std::string_view container, std::string_view contained) {
     bool is_contained = true;
     JsonReader reader(container);
     reader.read_container([&] {
-      const bool is_match = reader.read_key_equal_to(next != members.end() ? std::string_view(next->key) : "") && next != members.end();
+      const bool is_match =
+          reader.read_key_equal_to(next != members.end() ? std::string_view(next->key) : "") &&
+          next != members.end();
       const std::string_view value = reader.read_value();
       if (is_match) is_contained = is_contained && contains_value(value, next++->value);
     });
     return is_contained && next == members.end();
   }
   const std::vector<JsonPart> parts = list_json_parts(container);
-absl::flat_hash_set<std::string> scalar_keys;
+  absl::flat_hash_set<std::string> scalar_keys;
   ExecutionHost::reserve_memory(2 * parts.size() * sizeof(JsonPart));
   for (const JsonPart& part : parts) {
     if (!is_json_container(get_json_kind(part.value))) scalar_keys.insert(make_jsonb_sort_key(part.value));

@@ -1,5 +1,6 @@
 // to_char of times and intervals.
 #include <absl/strings/str_split.h>
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -11,7 +12,6 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/calendar.h"
 #include "dialect/types/datetime_input.h"
-#include <fmt/compile.h>
 
 namespace quorate::sql {
 namespace {
@@ -51,7 +51,8 @@ class TimeFormatter {
   Value format_pattern(std::string_view pattern) const {
     if (pattern.empty()) return {};
     std::string text;
-    for (const auto items = parse_repeated_text<split_time_pattern>(pattern); const TimePatternItem& item : *items) {
+    for (const auto items = parse_repeated_text<split_time_pattern>(pattern);
+         const TimePatternItem& item : *items) {
       std::optional<std::string> number = item.is_keyword ? format_number(item) : std::nullopt;
       if (number && !item.ordinal_suffix.empty())
         *number += format_ordinal_suffix(*number, item.ordinal_suffix);

@@ -189,14 +189,15 @@ void Resolver::resolve_in_array(Expression& expression, const Scope& scope) {
     return resolve_array_constructor(expression, scope);
   const size_t earlier_call_count = scope.progress.aggregate_count + scope.progress.window_call_count;
   const size_t earlier_reference_count = scope.progress.reference_count;
-resolve_expression(array, scope);
-  const bool searches_own_array =
-      (left.constant || left.parameter_number != 0) && scope.progress.reference_count != earlier_reference_count &&
-      get_element_type(array.get_type()) != Type::kUnknown &&
-      (left.is_flexible || left.get_type() == get_element_type(array.get_type()));
-  // The subquery below serves an index, but cannot be in a constraint, or contain an aggregate of this query. It
-  // would also fill a temporary table from each row's array.
-  if (searches_own_array || scope.progress.aggregate_count + scope.progress.window_call_count != earlier_call_count ||
+  resolve_expression(array, scope);
+  const bool searches_own_array = (left.constant || left.parameter_number != 0) &&
+                                  scope.progress.reference_count != earlier_reference_count &&
+                                  get_element_type(array.get_type()) != Type::kUnknown &&
+                                  (left.is_flexible || left.get_type() == get_element_type(array.get_type()));
+  // The subquery below serves an index, but cannot be in a constraint, or contain an aggregate of this query.
+  // It would also fill a temporary table from each row's array.
+  if (searches_own_array ||
+      scope.progress.aggregate_count + scope.progress.window_call_count != earlier_call_count ||
       (coercer_.is_definition() && scope.parent == nullptr && !is_stored_)) {
     const bool is_all = !cursor_.get_token(expression.token_index).is("=");
     restart_translation(

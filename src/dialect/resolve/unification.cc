@@ -90,8 +90,10 @@ bool compares_date_column(Values operands) {
   const auto is_column = [](const Expression* operand) {
     return skip_parentheses(*operand).kind == ExpressionKind::kColumn;
   };
-  return std::ranges::any_of(operands, is_column) && std::ranges::all_of(operands, [&](const Expression* operand) {
-           return operand->type.typing == Typing::kStrict && (!is_column(operand) || operand->get_type() == kDate);
+  return std::ranges::any_of(operands, is_column) &&
+         std::ranges::all_of(operands, [&](const Expression* operand) {
+           return operand->type.typing == Typing::kStrict &&
+                  (!is_column(operand) || operand->get_type() == kDate);
          });
 }
 

@@ -4,6 +4,7 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <charconv>
 
 #include "base/error.h"
 #include "base/limits.h"
@@ -15,7 +16,6 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/jsonb.h"
 #include "dialect/types/wire_format.h"
-#include <charconv>
 
 namespace quorate::sql {
 namespace {
@@ -72,7 +72,8 @@ std::optional<std::vector<Value>> parse_plain_array(std::string_view text) {
     } else {
       int64_t integer = 0;
       const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
-      if (error != std::errc() || (text[text.starts_with('-') ? 1 : 0] == '0' && end != text.begin() + 1)) return std::nullopt;
+      if (error != std::errc() || (text[text.starts_with('-') ? 1 : 0] == '0' && end != text.begin() + 1))
+        return std::nullopt;
       elements.emplace_back(integer);
       text = {end, text.end()};
     }
@@ -86,7 +87,7 @@ std::optional<std::vector<Value>> parse_stored_array(std::string_view text) {
   if (std::optional<std::vector<Value>> elements = parse_plain_array(text)) return elements;
   boost::json::error_code error;
   const boost::json::value document = boost::json::parse(text, error);
-if (error || !document.is_array()) return std::nullopt;
+  if (error || !document.is_array()) return std::nullopt;
   std::vector<Value> elements;
   elements.reserve(document.get_array().size());
   for (const boost::json::value& element : document.get_array()) {

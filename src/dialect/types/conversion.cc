@@ -115,7 +115,8 @@ void convert_to_boolean(Value& value) {
   const std::string word = to_lower(strip_whitespace(text));
   const auto abbreviates = [&](std::string_view name) { return !word.empty() && name.starts_with(word); };
   const bool is_true = abbreviates("true") || abbreviates("yes") || word == "on" || word == "1";
-  if (!is_true && !abbreviates("false") && !abbreviates("no") && word != "off" && word != "of" && word != "0") {
+  if (!is_true && !abbreviates("false") && !abbreviates("no") && word != "off" && word != "of" &&
+      word != "0") {
     throw_invalid_input(text, Type::kBoolean);
   }
   value = int64_t{is_true};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
 #include <cmath>
 
 #include "base/error.h"
@@ -10,7 +11,6 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/datetime_input.h"
 #include "dialect/types/types.h"
-#include <chrono>
 
 namespace quorate::sql {
 namespace {
@@ -49,11 +49,10 @@ class IsoParser {
         consume_prefix(rest_, " ") || consume_prefix(rest_, "T") ? read_time_of_day() : 0;
     const std::optional<int64_t> offset_us = read_offset();
     const auto date = std::chrono::year(year) / month / day;
-if (is_valid_ && rest_.empty() && year == 9999 && month == 13 && day == 1 && type == Type::kTimestampTz &&
+    if (is_valid_ && rest_.empty() && year == 9999 && month == 13 && day == 1 && type == Type::kTimestampTz &&
         !offset_us && zone.is_utc())
       return kEndTimeUs + time_of_day_us;
-    if (!is_valid_ || !rest_.empty() || year == 0 || !date.ok())
-      return std::nullopt;
+    if (!is_valid_ || !rest_.empty() || year == 0 || !date.ok()) return std::nullopt;
     const int64_t date_us = std::chrono::sys_days(date).time_since_epoch().count() * kMicrosecondsPerDay;
     if (type == Type::kDate) return date_us;
     if (type == Type::kTimestamp) return add_time_units(date_us, time_of_day_us, 1);
@@ -129,7 +128,8 @@ std::string format_datetime(int64_t time_us, Type type) {
   const int64_t time_of_day_us = get_time_remainder(time_us, kMicrosecondsPerDay);
   std::array text = std::to_array("0000-00-00 00:00:00.000000");
   const auto write_digits = [&](size_t end_offset, size_t digit_count, uint32_t number) {
-    for (; digit_count > 0; --digit_count, number /= 10) text[--end_offset] = static_cast<char>('0' + number % 10);
+    for (; digit_count > 0; --digit_count, number /= 10)
+      text[--end_offset] = static_cast<char>('0' + number % 10);
   };
   const bool is_past_last_year = time_us >= kEndTimeUs;
   write_digits(4, 4, static_cast<int>(date.year()) - (is_past_last_year ? 1 : 0));
@@ -191,7 +191,7 @@ int64_t round_time(int64_t time_us, int digit_count, int64_t origin_us) {
 
 int64_t convert_to_local(int64_t time_us, TimeZone zone) {
   if (is_infinite_time(time_us) || zone.is_utc()) return time_us;
- return time_us + zone.get_offset_at_utc(get_whole_seconds(time_us)) * kMicrosecondsPerSecond;
+  return time_us + zone.get_offset_at_utc(get_whole_seconds(time_us)) * kMicrosecondsPerSecond;
 }
 
 int64_t convert_to_utc(int64_t local_us, TimeZone zone) {
@@ -215,7 +215,8 @@ absl::CivilSecond get_civil_time(int64_t time_us) {
   const std::chrono::year_month_day date = get_date(time_us);
   const int64_t second_count = get_time_remainder(time_us, kMicrosecondsPerDay) / kMicrosecondsPerSecond;
   return absl::CivilSecond(static_cast<int>(date.year()), static_cast<unsigned>(date.month()),
-                           static_cast<unsigned>(date.day()), second_count / 3600, second_count / 60 % 60, second_count % 60);
+                           static_cast<unsigned>(date.day()), second_count / 3600, second_count / 60 % 60,
+                           second_count % 60);
 }
 
 int64_t get_time_us(absl::CivilSecond civil_time) {

@@ -64,7 +64,8 @@ std::string format_word(uint64_t magnitude, bool is_negative, int scale, int pad
   std::array<char, 2 * kWordDigits + 8> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   char* first = buffer.end();
   for (int index = 0; index < padding_count; ++index) *--first = '0';
-  for (int index = 0; index < scale; ++index, magnitude /= 10) *--first = static_cast<char>('0' + magnitude % 10);
+  for (int index = 0; index < scale; ++index, magnitude /= 10)
+    *--first = static_cast<char>('0' + magnitude % 10);
   if (first != buffer.end()) *--first = '.';
   do {
     *--first = static_cast<char>('0' + magnitude % 10);
@@ -80,8 +81,9 @@ Integer divide_rounded(const Integer& dividend, const Integer& divisor, Decimal:
   const Integer quotient = dividend / divisor;
   const Integer remainder = get_magnitude(dividend - quotient * divisor);
   const bool is_negative = (dividend < 0) != (divisor < 0);
-  const bool moves_away_from_zero = rounding == kHalfAwayFromZero ? 2 * remainder >= get_magnitude(divisor)
-                                                                  : remainder != 0 && rounding == (is_negative ? kDown : kUp);
+  const bool moves_away_from_zero = rounding == kHalfAwayFromZero
+                                        ? 2 * remainder >= get_magnitude(divisor)
+                                        : remainder != 0 && rounding == (is_negative ? kDown : kUp);
   return quotient + (!moves_away_from_zero ? 0 : is_negative ? -1 : 1);
 }
 
@@ -198,7 +200,7 @@ Decimal& Decimal::operator+=(const Decimal& other) {
 Decimal Decimal::operator*(const Decimal& other) const {
   if (is_short() && other.is_short())
     return {Unchecked(), get_wide(scale_) * other.get_wide(other.scale_), scale_ + other.scale_};
-return {coefficient_ * other.coefficient_, scale_ + other.scale_};
+  return {coefficient_ * other.coefficient_, scale_ + other.scale_};
 }
 
 std::pair<int, int64_t> Decimal::get_leading_group() const {
@@ -208,7 +210,7 @@ std::pair<int, int64_t> Decimal::get_leading_group() const {
     const auto magnitude = static_cast<int64_t>(*coefficient_.backend().limbs());
     return {exponent, shift >= 0 ? magnitude / kPowersOfTen[shift] : magnitude * kPowersOfTen[-shift]};
   }
-return {exponent, (abs(coefficient_) * kPowersOfTen[kGroupDigits] /
+  return {exponent, (abs(coefficient_) * kPowersOfTen[kGroupDigits] /
                      shift_left(1, scale_ + kGroupDigits * (exponent + 1)))
                         .convert_to<int64_t>()};
 }
@@ -221,10 +223,13 @@ Decimal Decimal::operator/(const Decimal& divisor) const {
       choose_inexact_scale(kGroupDigits * (exponent - divisor_exponent - (group <= divisor_group ? 1 : 0)),
                            std::max(scale_, divisor.scale_));
   const int shift = scale + divisor.scale_ - scale_;
-  if (Wide dividend = 0; is_short() && divisor.is_short() && shift <= 2 * kWordDigits &&
-                         !__builtin_mul_overflow(get_wide(scale_), Wide{kPowersOfTen[shift / 2]} * kPowersOfTen[shift - shift / 2], &dividend))
-    return {Unchecked(), divide_rounded(dividend, divisor.get_wide(divisor.scale_), Rounding::kHalfAwayFromZero), scale};
-// One more digit decides the rounding.
+  if (Wide dividend = 0;
+      is_short() && divisor.is_short() && shift <= 2 * kWordDigits &&
+      !__builtin_mul_overflow(get_wide(scale_),
+                              Wide{kPowersOfTen[shift / 2]} * kPowersOfTen[shift - shift / 2], &dividend))
+    return {Unchecked(),
+            divide_rounded(dividend, divisor.get_wide(divisor.scale_), Rounding::kHalfAwayFromZero), scale};
+  // One more digit decides the rounding.
   return Decimal(
              shift_left(coefficient_, scale + 1 + divisor.scale_) / shift_left(divisor.coefficient_, scale_),
              scale + 1)
@@ -249,7 +254,9 @@ Decimal Decimal::round_to_scale(int scale, Rounding rounding) const {
   if (scale >= scale_) return {get_coefficient(scale), scale};
   if (scale < -limits::kMaxComputedDigits) return {};
   if (is_short() && scale >= 0)
-    return {Unchecked(), divide_rounded(static_cast<int64_t>(get_wide(scale_)), kPowersOfTen[scale_ - scale], rounding), scale};
+    return {Unchecked(),
+            divide_rounded(static_cast<int64_t>(get_wide(scale_)), kPowersOfTen[scale_ - scale], rounding),
+            scale};
   return {divide_rounded(coefficient_, shift_left(1, scale_ - scale), rounding), scale};
 }
 
@@ -257,11 +264,13 @@ Decimal Decimal::round_to_storable() const {
   return round_to_scale(std::clamp(limits::kMaxNumericDigits - count_integer_digits(), 0, scale_));
 }
 
-
 int Decimal::count_integer_digits() const {
   if (is_zero()) return 0;
-  const size_t digit_count = is_short() ? std::ranges::upper_bound(kPowersOfTen, static_cast<int64_t>(*coefficient_.backend().limbs())) - kPowersOfTen.begin()
-                                        : abs(coefficient_).str().size();
+  const size_t digit_count =
+      is_short()
+          ? std::ranges::upper_bound(kPowersOfTen, static_cast<int64_t>(*coefficient_.backend().limbs())) -
+                kPowersOfTen.begin()
+          : abs(coefficient_).str().size();
   return static_cast<int>(digit_count) - scale_;
 }
 
@@ -270,7 +279,7 @@ std::optional<int64_t> Decimal::get_integer() const {
     const auto [quotient, remainder] = std::div(static_cast<int64_t>(get_wide(scale_)), kPowersOfTen[scale_]);
     return remainder == 0 ? std::optional(quotient) : std::nullopt;
   }
-const Coefficient unit = shift_left(1, scale_);
+  const Coefficient unit = shift_left(1, scale_);
   const auto integer = (coefficient_ / unit).convert_to<int64_t>();
   return unit * integer == coefficient_ ? std::optional(integer) : std::nullopt;
 }
@@ -280,7 +289,8 @@ Value Decimal::convert_to_value() const {
   if (const std::optional<int64_t> integer = get_integer()) return *integer;
   // The division is correctly rounded, since both operands are exact.
   if (is_short() && std::cmp_less(*coefficient_.backend().limbs(), kPowersOfTen[limits::kMaxNumericDigits]))
-    return static_cast<double>(static_cast<int64_t>(get_wide(scale_))) / static_cast<double>(kPowersOfTen[scale_]);
+    return static_cast<double>(static_cast<int64_t>(get_wide(scale_))) /
+           static_cast<double>(kPowersOfTen[scale_]);
   std::string text = format_text(1);
   text.erase(text.find_last_not_of('0') + 1);
   const int integer_digit_count = count_integer_digits();
@@ -294,7 +304,8 @@ Value Decimal::convert_to_value() const {
 
 std::string Decimal::format_text(int min_scale) const {
   if (has_one_word() && std::max(scale_, min_scale) <= kWordDigits)
-    return format_word(*coefficient_.backend().limbs(), get_sign() < 0, scale_, std::max(min_scale - scale_, 0));
+    return format_word(*coefficient_.backend().limbs(), get_sign() < 0, scale_,
+                       std::max(min_scale - scale_, 0));
   const std::string digits = abs(coefficient_).str();
   const size_t fraction_size = std::max(scale_, min_scale);
   const size_t whole_digit_count = digits.size() - std::min<size_t>(digits.size(), scale_);

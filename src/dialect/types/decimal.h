@@ -69,12 +69,12 @@ class Decimal {
   bool is_short() const;
   // Requires is_short, and a `scale` that exceeds the own one by at most 18.
   Wide get_wide(int scale) const;
-// Makes a negative scale 0.
+  // Makes a negative scale 0.
   Decimal(Coefficient coefficient, int scale);
   static Coefficient shift_left(const Coefficient& coefficient, int digit_count);
   Coefficient get_coefficient(int scale) const { return shift_left(coefficient_, scale - scale_); }
   bool has_one_word() const { return coefficient_.backend().size() == 1; }
-  
+
   // The exponent and the first digit in base 10,000, by which PostgreSQL chooses a quotient's scale.
   std::pair<int, int64_t> get_leading_group() const;
 

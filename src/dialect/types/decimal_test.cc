@@ -40,7 +40,8 @@ TEST(DecimalTest, TextKeepsItsDigitsAndGainsPadding) {
 TEST(DecimalTest, ShortOperandsGiveTheResultsOfLongOnes) {
   std::mt19937_64 random(1);
   const auto make_operand = [&] {
-    return Decimal(static_cast<int64_t>(random()) >> (random() % 64)).shift_point(-static_cast<int>(random() % 21));
+    return Decimal(static_cast<int64_t>(random()) >> (random() % 64))
+        .shift_point(-static_cast<int>(random() % 21));
   };
   const Decimal factor = Decimal(1).shift_point(30);
   for (int round = 0; round < 100'000; ++round) {
@@ -53,11 +54,14 @@ TEST(DecimalTest, ShortOperandsGiveTheResultsOfLongOnes) {
     ASSERT_EQ(left < right, left * factor < right * factor);
     const auto rounding = static_cast<Decimal::Rounding>(round % 4);
     const int scale = static_cast<int>(random() % 22) - 2;
-    ASSERT_EQ(left.round_to_scale(scale, rounding) * factor, (left * factor).round_to_scale(scale - 30, rounding));
+    ASSERT_EQ(left.round_to_scale(scale, rounding) * factor,
+              (left * factor).round_to_scale(scale - 30, rounding));
     ASSERT_EQ(Decimal::convert_from_value(left.convert_to_value()), left);
     if (right.is_zero()) continue;
     const Decimal quotient = left / right;
-    ASSERT_EQ(quotient, (left * factor * factor * factor / right).shift_point(-90).round_to_scale(quotient.get_scale()));
+    ASSERT_EQ(
+        quotient,
+        (left * factor * factor * factor / right).shift_point(-90).round_to_scale(quotient.get_scale()));
   }
 }
 

@@ -16,7 +16,8 @@ namespace {
 
 std::string_view skip_whitespace(std::string_view text) {
   const auto is_whitespace = [](char character) {
-    return character <= ' ' && (character == ' ' || character == '\t' || character == '\r' || character == '\n');
+    return character <= ' ' &&
+           (character == ' ' || character == '\t' || character == '\r' || character == '\n');
   };
   while (!text.empty() && is_whitespace(text.front())) text.remove_prefix(1);
   return text;
@@ -89,7 +90,8 @@ bool JsonReader::read_key_equal_to(std::string_view key) {
   if (peek_kind() != JsonKind::kString) throw_syntax_error();
   const std::string_view source = read_value();
   expect_character(':');
-  return contains_character(source, '\\') ? JsonReader(source).read_string() == key : source.substr(1, source.size() - 2) == key;
+  return contains_character(source, '\\') ? JsonReader(source).read_string() == key
+                                          : source.substr(1, source.size() - 2) == key;
 }
 
 void JsonReader::check_end() const {
@@ -144,7 +146,8 @@ void JsonReader::skip_number() {
 }
 
 void JsonReader::skip_digits() {
-  const auto digit_count = std::ranges::find_if_not(rest_, [](char digit) { return absl::ascii_isdigit(digit); }) - rest_.begin();
+  const auto digit_count =
+      std::ranges::find_if_not(rest_, [](char digit) { return absl::ascii_isdigit(digit); }) - rest_.begin();
   if (digit_count == 0) throw_syntax_error();
   rest_.remove_prefix(digit_count);
 }

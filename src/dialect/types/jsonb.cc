@@ -6,12 +6,12 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/execution_host.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/json_reader.h"
-#include "base/limits.h"
 
 namespace quorate::sql {
 namespace {
@@ -150,8 +150,8 @@ class Normalizer {
   size_t number_bytes_ = 0;
 };
 
-// Consumes a value that Normalizer would leave unchanged, and its spaces too if it returns true. It may return false
-// for such a value, and does so for malformed text.
+// Consumes a value that Normalizer would leave unchanged, and its spaces too if it returns true. It may
+// return false for such a value, and does so for malformed text.
 bool skip_normalized_value(std::string_view& rest, size_t depth) {
   const auto skip_string = [&] {
     const auto end = std::find_if(rest.begin() + 1, rest.end(), [](char character) {
@@ -170,9 +170,11 @@ bool skip_normalized_value(std::string_view& rest, size_t depth) {
   if (rest.empty() || depth >= limits::kMaxJsonDepth) return false;
   if (rest.front() == '"') return skip_string();
   if (rest.front() != '[' && rest.front() != '{') {
-    if (rest.front() > '9') return consume_prefix(rest, "null") || consume_prefix(rest, "true") || consume_prefix(rest, "false");
+    if (rest.front() > '9')
+      return consume_prefix(rest, "null") || consume_prefix(rest, "true") || consume_prefix(rest, "false");
     const bool is_negative = consume_prefix(rest, "-");
-    return (consume_prefix(rest, "0") ? !is_negative : skip_digits()) && (!consume_prefix(rest, ".") || skip_digits());
+    return (consume_prefix(rest, "0") ? !is_negative : skip_digits()) &&
+           (!consume_prefix(rest, ".") || skip_digits());
   }
   const bool is_object = rest.front() == '{';
   const char closing_bracket = is_object ? '}' : ']';
@@ -182,7 +184,9 @@ bool skip_normalized_value(std::string_view& rest, size_t depth) {
     if (const char* begin = rest.data(); is_object) {
       if (!rest.starts_with('"') || !skip_string()) return false;
       const std::string_view key(begin, rest.data());
-      if (std::pair(key.size(), key) <= std::pair(previous_key.size(), previous_key) || !consume_prefix(rest, ": ")) return false;
+      if (std::pair(key.size(), key) <= std::pair(previous_key.size(), previous_key) ||
+          !consume_prefix(rest, ": "))
+        return false;
       previous_key = key;
     }
     if (!skip_normalized_value(rest, depth + 1)) return false;
