@@ -40,6 +40,18 @@ bool may_change_cursor_rows(StatementKind kind) {
          kind != StatementKind::kRollbackTo;
 }
 
+// See kMaintenanceDatabase.
+void restrict_to_maintenance(const sql::ParsedStatement& parsed, const std::string& database_name,
+                             sql::Statement& statement) {
+  if (parsed.verb.ends_with(" DATABASE") || parsed.verb.ends_with(" ROLE")) return;
+  statement.is_read_only.value = true;
+  if (parsed.kind == StatementKind::kRead) return;
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kReadOnlySqlTransaction,
+            .message = fmt::format("cannot execute {} in the database {}", parsed.verb, kMaintenanceDatabase),
+            .hint = fmt::format(R"(Connect to the database "{}".)", database_name)});
+}
+
 }  // namespace
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
@@ -80,7 +92,7 @@ bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
   if (can_outlast_rollback_to(parsed.kind) && transaction_.can_resume_after_deferred_error()) return true;
   if (releases_session_locks(parsed) && transaction_.has_deferred_locks()) return true;
   return is_cluster_function(parsed) || parsed.kind == StatementKind::kDeclare ||
-         parsed.kind == StatementKind::kRollback ||
+         parsed.kind == StatementKind::kLockTable || parsed.kind == StatementKind::kRollback ||
          (parsed.kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed);
 }
 
@@ -98,6 +110,9 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
   } else if (kind == StatementKind::kDeclare) {
     co_await declare_cursor(*portal);
+  } else if (kind == StatementKind::kLockTable) {
+    co_await transaction_.check_locked_tables(prepared.parsed);
+    statement_index = run_session_statement(*portal);
   } else if (is_cluster_function(prepared.parsed)) {
     if (transaction_.is_open()) {
       throw SqlException(sqlstate::kActiveSqlTransaction,
@@ -156,6 +171,8 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
   // A query may write through a view.
   statement.is_read_only.value =
       context_.settings.get_values().is_read_only() || !context_.account.is_confirmed;
+  if (context_.is_in_maintenance_database) [[unlikely]]
+    restrict_to_maintenance(prepared.parsed, context_.resources.database_name, statement);
   portal.estimated_bytes = 0;
   // Drop the parameters that the client declared and the text does not use.
   const size_t parameter_count = prepared.parsed.parameter_count;
