@@ -59,7 +59,8 @@ def make_join(generator):
     conditions = [generator.choice(choices) for choices in (
         ["a.id = f.id % 7", "a.note = f.note AND a.id < 40", "a.id = f.small", "a.id IN (f.small, 3)"],
         ["b.id = a.small", "b.id = f.small", "b.id = a.id AND b.small = f.small", "b.id = a.small + n"],
-        ["b.note > 'n5'", "a.kind = 'a'", "b.id > n", "a.note <> f.note AND a.ratio < 1", "b.amount > a.ratio"])]
+        ["b.note > 'n5'", "a.kind = 'a'", "b.id > n",
+         "a.note <> f.note AND a.ratio < 1", "b.amount > a.ratio"])]
     join_type = generator.choice(["", "", "LEFT"])
     return f"""SELECT (SELECT count(*) || ' ' || sum(f.id + coalesce(b.id, 0)) FROM grouped f
                        JOIN grouped a ON {conditions[0]} {join_type} JOIN grouped b ON {conditions[1]}
