@@ -91,3 +91,10 @@ def test_every_equality_is_searched(servers, shape):
                 statement = shape.format(source="r", condition=f"{left.format('l')} = {right.format('x')}")
                 plan = fetch_sorted_rows(servers[0], f"EXPLAIN QUERY PLAN {statement}")
                 assert any(row[3].startswith("SEARCH") for row in plan), statement
+
+
+def test_index_on_a_date_serves_a_comparison_with_a_timestamp(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (day DATE UNIQUE, note TEXT)")
+    for condition in ("day = (SELECT max(day) FROM {}) + INTERVAL '1 day'", "day > now()"):
+        query = f"EXPLAIN QUERY PLAN SELECT note FROM {unique_name} WHERE {condition.format(unique_name)}"
+        assert connection.execute(query).fetchall()[0][3].startswith("SEARCH")

@@ -46,7 +46,7 @@ def test_index_serves_comparison_with_double(connection, unique_name, condition)
 
 
 @pytest.mark.parametrize("key, value", [
-    ("lower(name)", "a.name"), ("wide", "a.narrow"), ("day", "a.day + INTERVAL '1 day'")])
+    ("lower(name)", "a.name"), ("wide", "a.narrow")])
 def test_index_serves_a_join(connection, unique_name, key, value):
     connection.execute(f"""
         CREATE TABLE {unique_name} (name TEXT, wide NUMERIC(19,4), narrow NUMERIC(12,2), day DATE);

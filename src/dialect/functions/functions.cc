@@ -106,6 +106,14 @@ Value test_input(Arguments arguments) {
   }
 }
 
+// Takes the number of actions that MERGE has chosen for one row of its target.
+Value check_merged_row(Arguments arguments) {
+  if (get_integer_argument(arguments[0]) == 1) return int64_t{1};
+  throw SqlException(Error{.sqlstate = sqlstate::kCardinalityViolation,
+                           .message = "MERGE command cannot affect row a second time",
+                           .hint = "Ensure that not more than one source row matches any one target row."});
+}
+
 constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
     {"quorate_pg_input_is_valid", 2, call_strict<test_input>, true},
     {"quorate_assign", 5, call_strict<call_conversion<assign_value>>},
@@ -113,6 +121,7 @@ constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
     {"quorate_local_assign", 5, call_strict<call_conversion<assign_value, true>>, true},
     {"quorate_local_cast", 5, call_strict<call_conversion<cast_value, true>>, true},
     {"quorate_parse_number", 1, convert_to_number},
+    {"quorate_check_merged_row", 1, call_strict<check_merged_row>},
     {"quorate_greatest", -1, choose_collated_extreme<std::greater<>>},
     {"quorate_least", -1, choose_collated_extreme<std::less<>>},
     {"greatest", -1, choose_extreme<std::greater<>>},

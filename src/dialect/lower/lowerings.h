@@ -35,6 +35,13 @@ inline constexpr char kSetColumnSeparator = '#';
 // DELETE ... USING becomes a test of the row's key against the join.
 [[noreturn]] void lower_delete_using(const Write& write, const Source& target, const TokenCursor& cursor);
 
+// MERGE becomes one write for each action, after WITH queries that choose the action of each row.
+[[noreturn]] void lower_merge(const Write& write, const Source& target, const TokenCursor& cursor);
+
+// The names of the columns that identify a row of `target`. Throws 0A000, which names `feature`, if there are
+// none.
+std::vector<std::string> list_row_keys(const Source& target, std::string_view feature);
+
 // The name that a lowering gives to the column at `index` of its subquery, and the list of `count` such
 // names.
 std::string format_lowered_column(size_t index);

@@ -71,8 +71,8 @@ void Resolver::resolve_array_value(Expression& array, const Scope& scope) {
 }
 
 // Among the fields of a row, table.* stands for the table's columns.
-void Resolver::resolve_row_fields(std::span<Expression> fields, const Scope& scope) {
-  for (Expression& field : fields) {
+void Resolver::expand_row_stars(std::span<const Expression> fields, const Scope& scope) {
+  for (const Expression& field : fields) {
     const Source* source =
         field.kind == ExpressionKind::kColumn && cursor_.get_token(field.token_index).is("*")
             ? scope.find_source(get_qualifier(field))
@@ -85,8 +85,12 @@ void Resolver::resolve_row_fields(std::span<Expression> fields, const Scope& sco
       }
       restart_translation(cursor_, {{field.range, fmt::to_string(fmt::join(references, ", "))}});
     }
-    resolve_expression(field, scope);
   }
+}
+
+void Resolver::resolve_row_fields(std::span<Expression> fields, const Scope& scope) {
+  expand_row_stars(fields, scope);
+  for (Expression& field : fields) resolve_expression(field, scope);
 }
 
 void Resolver::resolve_record_value(Expression& row, const Scope& scope) {
@@ -110,7 +114,7 @@ bool Resolver::resolve_whole_row(Expression& reference, std::string_view table_n
   std::vector<std::string> names;
   for (const ResolvedColumn& column : source->columns) {
     if (column.is_hidden) continue;
-    fields.push_back(&make_placeholder({}, source->format_reference(column)));
+    fields.push_back(&make_placeholder({}, format_reference(*source, column)));
     const TokenRange range = std::exchange(fields.back()->range, reference.range);
     refer_to_column(*fields.back(), {owner, source, &column});
     fields.back()->range = range;
@@ -118,7 +122,7 @@ bool Resolver::resolve_whole_row(Expression& reference, std::string_view table_n
   }
   std::string text = format_record(fields, names, coercer_, rewriter_);
   if (source->is_null_extended) {
-    if (source->presence_test.empty()) {
+    if (source->presence_test.empty() || source->is_joined) {
       cursor_.throw_unsupported(
           reference.range.begin,
           "a whole row from the nullable side of an outer join, of a table without a NOT NULL column,",

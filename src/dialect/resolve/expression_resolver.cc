@@ -193,10 +193,6 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
                               fmt::format("the keyword {} as a column reference", get_name(expression)),
                               "Put the name in double quotes, or qualify it.");
   }
-  if (match.source->is_unreadable) {
-    cursor_.throw_unsupported(expression.range.begin, "a column of UPDATE's FROM clause in RETURNING",
-                              "Read it in a subquery.");
-  }
   refer_to_column(expression, match);
   expression.is_row_field = match.source->needs_qualifier && match.source->name != "excluded";
   if (const Clause owner_clause = match.scope->progress.clause;
@@ -209,8 +205,8 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   const bool may_be_captured = qualifies_all_names() || has_renamed_columns_ || match.scope != &scope ||
                                clause == Clause::kJoinCondition || clause == Clause::kOrderBy;
   if ((qualifier.empty() ? may_be_captured : !match.source->sql_name.empty()) ||
-      !match.column->substitute.empty() || match.column->has_other_sql_name()) {
-    rewriter_.replace_range(expression.range, match.source->format_reference(*match.column));
+      !match.column->substitute.empty() || match.column->has_other_sql_name() || match.source->is_joined) {
+    rewriter_.replace_range(expression.range, format_reference(*match.source, *match.column));
   }
 }
 
@@ -247,6 +243,7 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
   if ((qualifier.empty() || name == "*") &&
       resolve_whole_row(expression, qualifier.empty() ? name : qualifier, scope))
     return;
+  if (resolve_update_marker(expression, scope)) return;
   const Source* source = qualifier.empty() ? nullptr : scope.find_source(qualifier);
   if (!qualifier.empty() && source == nullptr) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedTable,

@@ -218,6 +218,7 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
              {"last_value", {Type::kInt8}}, {"log_cnt", {Type::kInt8}}, {"is_called", {Type::kBoolean}}}});
   }
   const Table& definition = get_table(table);
+  restore_changed_rows(table, definition);
   context_.accesses.push_back({definition.name, kSelect});
   const Volatility volatility = find_volatility(definition.view_sql, context_.schema);
   record_volatile_call(volatility, table.name_range.begin, scope);

@@ -71,7 +71,7 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
       expansion_.add_star_column(source.name.size() + column.name.size());
-      Expression& reference = make_placeholder({}, source.format_reference(column));
+      Expression& reference = make_placeholder({}, format_reference(source, column));
       refer_to_column(reference, {owner, &source, &column});
       outputs.push_back({column.name, &reference, &item, column.expansion,
                          !column.substitute.empty() || !source.sql_name.empty() || may_be_displaced});
@@ -137,7 +137,9 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
         if (name == "?field") return unquote_token(cursor_.get_token(expression.operands.back().token_index));
         if (name == "?subscript" || name == "?slice")
           return find_own_name(expression.operands.front(), scope);
-        return expression.ordering_terms.empty() && name != "?interval" ? "" : name.substr(1);
+        return expression.ordering_terms.empty() && name != "?interval" && name != "?merge_action"
+                   ? ""
+                   : name.substr(1);
       }
       [[fallthrough]];
     case ExpressionKind::kExists:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "dialect/resolve/aggregate_placement.h"
@@ -99,6 +100,12 @@ class Resolver {
     bool skips_locked_rows() const;
   };
 
+  // Queries of the rows that the earlier writes of a WITH clause have changed in one table.
+  struct ChangedRows {
+    std::string new_keys;
+    std::string old_rows;  // Empty, or each query follows UNION ALL.
+  };
+
   // The volatile calls that have been resolved so far. A view that has any counts as one.
   struct CallCounts {
     size_t volatile_count = 0;
@@ -155,6 +162,7 @@ class Resolver {
 
   // composite_resolver.cc
   void resolve_array_value(Expression& array, const Scope& scope);
+  void expand_row_stars(std::span<const Expression> fields, const Scope& scope);
   void resolve_row_fields(std::span<Expression> fields, const Scope& scope);
   void resolve_record_value(Expression& row, const Scope& scope);
   bool resolve_whole_row(Expression& reference, std::string_view table_name, const Scope& scope);
@@ -162,6 +170,19 @@ class Resolver {
   // common_write_resolver.cc
   // Makes a step of the common table at `index` of `tables`, which a write precedes, follows or defines.
   void resolve_common_step(std::span<CommonTable> tables, size_t index, const Scope& scope);
+  // Returns further items for the RETURNING clause of `table`, a write in WITH whose result has
+  // `column_count` columns, if the rest of the statement needs to know which rows it has changed.
+  std::vector<std::string> track_changed_rows(const CommonTable& table, size_t column_count);
+  // Each keeps a later part of the statement from seeing such changes.
+  void restore_changed_rows(const TableReference& table, const Table& definition);
+  void skip_changed_rows(const Write& write, const Source& target);
+
+  // returning_resolver.cc
+  ResolvedColumns resolve_returning(Write& write, const Scope& scope);
+  // Like Source::format_reference, but also for a source that is joined.
+  std::string format_reference(const Source& source, const ResolvedColumn& column);
+  // Resolves the idiom "xmax = 0". Returns false for any other name.
+  bool resolve_update_marker(Expression& reference, const Scope& scope);
 
   // function_table_resolver.cc
   ResolvedColumns resolve_function_table(TableReference& table, const Scope& scope);
@@ -327,7 +348,6 @@ class Resolver {
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
   void resolve_conflict_targets(const Write& write, const Table& table);
   void resolve_inserted_rows(Write& write, const Table& table, const Scope& scope);
-  ResolvedColumns resolve_returning(Write& write, const Scope& scope);
   bool is_insert_outdated(const Query& source, std::span<Expression* const> fields,
                           size_t target_count) const;
   // Gives the columns of `table` that `range` names, as targets of a write, the names that they have in
@@ -384,6 +404,8 @@ class Resolver {
   // The numbers of untyped parameters that keep both readings, although a comparison may have made them text.
   std::set<uint32_t> adapted_parameters_;
   std::deque<Expression> placeholders_;
+  std::map<std::string, ChangedRows> changed_rows_;  // By the table's name in lower case.
+  std::vector<std::string> joined_values_;           // See patches/sqlite/returning-old-and-joined.patch.
 };
 
 }  // namespace quorate::sql

@@ -39,7 +39,7 @@ struct Source {
   ResolvedColumns columns;
   bool needs_qualifier = false;   // True for `excluded`, `new` and `old`.
   std::string sql_name;           // Its name in the translation, if that differs.
-  bool is_unreadable = false;     // An item of UPDATE's FROM clause, as RETURNING sees it.
+  bool is_joined = false;         // An item of UPDATE's FROM clause, as RETURNING sees it.
   bool is_null_extended = false;  // An outer join can replace its row with NULLs.
   std::string presence_test;      // If so, and if there is one: a condition that holds only for its own rows.
   std::string qualified_name;     // "schema.name", if it is a table without an alias.

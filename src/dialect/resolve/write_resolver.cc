@@ -186,6 +186,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   Source target{write.target.get_visible_name(), get_columns(table)};
   target.qualified_name = get_qualified_name(write.target, {});
   if (write.target.alias.empty() && target.name != write.target.name) target.sql_name = write.target.name;
+  if (!write.merge_clauses.empty()) lower_merge(write, target, cursor_);
   if (write.is_delete && !write.block.tables.empty()) lower_delete_using(write, target, cursor_);
   // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.
   if (write.is_delete && !write.target.alias.empty() && !write.block.items.empty()) {
@@ -211,7 +212,9 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   scope.progress.clause = Clause::kOther;
   resolve_limits(write.block, statement_scope);
   resolve_assignments(write.assignments, table, scope);
-  return resolve_returning(write, scope);
+  ResolvedColumns columns = resolve_returning(write, scope);
+  skip_changed_rows(write, target);
+  return columns;
 }
 
 // Replaces each ON CONSTRAINT with the columns of the key that has that name in the catalog.
@@ -287,30 +290,6 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
   if (write.has_upsert) rewriter_.wrap_range(source.range, "SELECT * FROM (", ") WHERE 1");
 }
 
-// `scope` is that of the write's other clauses. In RETURNING, SQLite knows only the target, by its table's
-// name.
-ResolvedColumns Resolver::resolve_returning(Write& write, const Scope& scope) {
-  if (write.block.items.empty()) return {};
-  Scope returning_scope{.parent = scope.parent, .sources = scope.sources};
-  std::vector<Source>& sources = returning_scope.sources;
-  if (write.has_upsert) sources.pop_back();
-  for (Source& source : std::span(sources).subspan(1)) source.is_unreadable = true;
-  if (!write.target.alias.empty()) sources.front().sql_name = write.target.name;
-  sources.push_back({write.target.name, sources.front().columns, true});
-  ResolvedColumns columns;
-  for (OutputColumn& output : resolve_items(write.block.items, returning_scope))
-    columns.push_back({std::move(output.name), output.expression->type});
-  for (const ResultItem& item : write.block.items) {
-    if (!is_star(item) || !item.name || !has_strict_typing()) continue;
-    if (find_by_name(sources, *item.name)->is_unreadable) {
-      cursor_.throw_unsupported(item.range.begin, "a table of UPDATE's FROM clause in RETURNING",
-                                "Read its columns in subqueries.");
-    }
-    rewriter_.replace_range(item.range, "*");
-  }
-  return columns;
-}
-
 // See Translation::has_outdated_insert. A * may be too short or too long between two ADD COLUMN statements.
 bool Resolver::is_insert_outdated(const Query& source, std::span<Expression* const> fields,
                                   size_t target_count) const {
@@ -342,6 +321,9 @@ void Resolver::write_column_list(const Write& write, std::span<const TableColumn
 // be converted to that of another.
 void Resolver::resolve_assignments(std::vector<Assignment>& assignments, const Table& table,
                                    const Scope& scope) {
+  for (Assignment& assignment : assignments) {
+    if (assignment.value.kind == ExpressionKind::kRow) expand_row_stars(assignment.value.operands, scope);
+  }
   for (Assignment& assignment : assignments) resolve_row(get_assigned_values(assignment), scope);
   for (Assignment& assignment : assignments) {
     const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);

@@ -25,6 +25,8 @@ std::vector<Signature> list_general_signatures() {
       {"randomblob", {kInt8}, kBytea, "", kSqlite},
       {"changes last_insert_rowid", {}, kInt4, "", kSqlite},
       {"gen_random_uuid", {}, kUuid},
+      {"?merge_action", {kText}, kText, "({0})"},
+      {"?check_merged_row", {kInt8}, kBoolean, "quorate_check_merged_row"},
       {"uuid_generate_v4", {}, kUuid, "gen_random_uuid"},
       {"gen_random_bytes", {kInt4}, kBytea, kPrefixedName},
       {"uuid_nil", {}, kUuid, "('00000000-0000-0000-0000-000000000000')"},

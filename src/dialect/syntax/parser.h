@@ -162,6 +162,8 @@ class Parser {
   void parse_insert(Write& write);
   void parse_upsert(Write& write);
   void parse_assignments(Write& write);
+  void parse_merge(Write& write);
+  MergeClause parse_merge_clause();
 
   // table_parser.cc
   void parse_column_definition(TableDefinition& table);

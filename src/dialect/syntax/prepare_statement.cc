@@ -32,7 +32,7 @@ bool parse_prepare_statement(TokenCursor& cursor, ParsedStatement& statement) {
   }
   if (is_prepare) {
     cursor.expect_token("AS");
-    if (!cursor.peek_token().is_any({"SELECT", "VALUES", "WITH", "INSERT", "UPDATE", "DELETE", "("}))
+    if (!cursor.peek_token().is_any({"SELECT", "VALUES", "WITH", "INSERT", "UPDATE", "DELETE", "MERGE", "("}))
       cursor.throw_syntax_error();
     details.text = cursor.get_text({cursor.get_index(), cursor.get_token_count()});
   } else {

@@ -121,6 +121,7 @@ std::vector<CommonTable> Parser::parse_common_tables() {
     cursor_.accept_token("NOT");
     cursor_.accept_token("MATERIALIZED");
     const uint32_t body_index = cursor_.get_index() + 1;
+    if (cursor_.peek_token(1).is("MERGE")) cursor_.throw_unsupported(body_index, "MERGE in a WITH clause");
     if (cursor_.peek_token(1).is_any({"INSERT", "UPDATE", "DELETE"})) {
       if (nesting_ != 0 || !cursor_.get_token(0).is("WITH"))
         cursor_.throw_unsupported(body_index, "a write in a WITH clause that does not begin its statement");

@@ -90,7 +90,7 @@ uint32_t find_trailing_options(const TokenCursor& cursor) {
 
 // Likewise for a WITH (...) inside a write. pgJDBC appends a RETURNING clause to get generated keys.
 uint32_t find_inner_options(const TokenCursor& cursor) {
-  if (!cursor.get_token(0).is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"})) return 0;
+  if (!cursor.get_token(0).is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE", "WITH"})) return 0;
   int depth = 0;
   for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
@@ -223,7 +223,7 @@ bool skip_with_clause(TokenCursor& cursor) {
     cursor.expect_token("AS");
     cursor.accept_token("NOT");
     cursor.accept_token("MATERIALIZED");
-    has_write |= cursor.peek_token(1).is_any({"INSERT", "UPDATE", "DELETE"});
+    has_write |= cursor.peek_token(1).is_any({"INSERT", "UPDATE", "DELETE", "MERGE"});
     cursor.skip_parentheses();
     if (cursor.peek_token().is_any({"SEARCH", "CYCLE"}))
       cursor.throw_unsupported(cursor.get_index(), "SEARCH or CYCLE in a WITH clause");
@@ -293,7 +293,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "DO", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "DO"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();
@@ -312,7 +312,7 @@ bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
     statement.kind =
         has_common_write || calls_writing_function(cursor) ? StatementKind::kWrite : StatementKind::kRead;
     statement.verb = "SELECT";
-  } else if (first.is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "TRUNCATE"})) {
+  } else if (first.is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE", "TRUNCATE"})) {
     statement.kind = StatementKind::kWrite;
     statement.verb = first.is("REPLACE")    ? "INSERT"
                      : first.is("TRUNCATE") ? "TRUNCATE TABLE"
@@ -430,7 +430,8 @@ std::string_view get_statement_body(std::string_view text, const ParsedStatement
 
 std::string format_command_tag(std::string_view verb, uint64_t row_count) {
   if (verb == "INSERT") return fmt::format("INSERT 0 {}", row_count);
-  const bool has_count = verb == "SELECT" || verb == "UPDATE" || verb == "DELETE" || verb == "COPY";
+  const bool has_count =
+      verb == "SELECT" || verb == "UPDATE" || verb == "DELETE" || verb == "MERGE" || verb == "COPY";
   return has_count ? fmt::format("{} {}", verb, row_count) : std::string(verb);
 }
 

@@ -209,7 +209,22 @@ struct Assignment {
   Expression value;
 };
 
-// An INSERT, UPDATE or DELETE.
+enum class MergeMatch : uint8_t { kBoth, kSourceOnly, kTargetOnly };
+enum class MergeAction : uint8_t { kDelete, kUpdate, kInsert, kNothing };
+
+// A WHEN clause of MERGE.
+struct MergeClause {
+  MergeMatch match = MergeMatch::kBoth;
+  TokenRange condition_range;  // Empty if it has none.
+  MergeAction action = MergeAction::kNothing;
+  TokenRange assignment_range;       // From SET on.
+  std::vector<std::string> columns;  // Of INSERT.
+  std::vector<Expression> values;
+  bool overrides_identity = false;
+};
+
+// An INSERT, UPDATE, DELETE or MERGE. The source of a MERGE is the table of `block`, and its ON clause the
+// condition.
 struct Write {
   std::vector<CommonTable> common_tables;
   TableReference target;
@@ -221,6 +236,8 @@ struct Write {
   bool has_index_predicate = false;            // ON CONFLICT (...) WHERE.
   std::vector<TokenRange> constraint_targets;  // Each ON CONSTRAINT name.
   bool is_delete = false;
+  std::vector<MergeClause> merge_clauses;
+  uint32_t first_token_index = 0;       // After the WITH clause.
   std::vector<Assignment> assignments;  // Of UPDATE and of ON CONFLICT DO UPDATE.
   QueryBlock block;                     // Its items are those of RETURNING.
 };

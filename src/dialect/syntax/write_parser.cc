@@ -21,6 +21,7 @@ const std::string* find_repeated_name(const std::vector<std::string>& names) {
 Write Parser::parse_write() {
   Write write;
   const uint32_t begin = cursor_.get_index();
+  write.first_token_index = begin;
   if (cursor_.accept_token("TRUNCATE")) {
     cursor_.accept_token("TABLE");
     rewriter_.replace_range(cursor_.get_range_from(begin), "DELETE FROM");
@@ -30,10 +31,14 @@ Write Parser::parse_write() {
   if (cursor_.accept_any({"INSERT", "REPLACE"})) {
     parse_insert(write);
     while (cursor_.accept_sequence({"ON", "CONFLICT"})) parse_upsert(write);
+  } else if (cursor_.accept_sequence({"MERGE", "INTO"})) {
+    parse_merge(write);
+    return write;
   } else if (cursor_.accept_token("UPDATE")) {
     if (cursor_.accept_token("OR")) cursor_.read_token();
     parse_target(write);
     parse_assignments(write);
+    write.block.source_range.begin = cursor_.get_index();
     if (cursor_.accept_token("FROM")) parse_joins(write.block);
   } else {
     write.is_delete = true;
@@ -47,9 +52,8 @@ Write Parser::parse_write() {
   write.block.source_range.end = cursor_.get_index();
   if (cursor_.accept_token("RETURNING")) parse_result_items(write.block);
   const auto is_star = [](const ResultItem& item) { return !item.expression && !item.name; };
-  if (!write.block.tables.empty() && std::ranges::any_of(write.block.items, is_star))
-    cursor_.throw_unsupported(begin, "RETURNING * in UPDATE ... FROM or DELETE ... USING",
-                              "List the target table's columns.");
+  if (write.is_delete && !write.block.tables.empty() && std::ranges::any_of(write.block.items, is_star))
+    cursor_.throw_unsupported(begin, "RETURNING * in DELETE ... USING", "List the target table's columns.");
   parse_order_and_limit(write.block);
   return write;
 }
@@ -126,6 +130,67 @@ void Parser::parse_upsert(Write& write) {
   cursor_.expect_token("UPDATE");
   parse_assignments(write);
   parse_where(write.block);
+}
+
+void Parser::parse_merge(Write& write) {
+  if (!cursor_.get_token(0).is_any({"MERGE", "WITH", "EXPLAIN"}))
+    cursor_.throw_unsupported(write.first_token_index, "MERGE in a definition");
+  parse_target(write);
+  cursor_.expect_token("USING");
+  const uint32_t source_index = cursor_.get_index();
+  size_t table_count = 0;
+  if (write.block.tables.emplace_back(parse_table_reference(table_count)).join != nullptr || is_at_join())
+    cursor_.throw_unsupported(source_index, "a join as the source of MERGE", "Put it in a subquery.");
+  write.block.source_range = cursor_.get_range_from(source_index);
+  cursor_.expect_token("ON");
+  write.block.conditions.push_back(parse_expression());
+  do {
+    const uint32_t clause_index = cursor_.get_index();
+    MergeClause clause = parse_merge_clause();
+    if (std::ranges::any_of(write.merge_clauses, [&](const MergeClause& earlier) {
+          return earlier.match == clause.match && earlier.condition_range.is_empty();
+        }))
+      cursor_.throw_error(clause_index, sqlstate::kSyntaxError,
+                          "unreachable WHEN clause specified after unconditional WHEN clause");
+    write.merge_clauses.push_back(std::move(clause));
+  } while (cursor_.peek_token().is("WHEN"));
+  if (cursor_.accept_token("RETURNING")) parse_result_items(write.block);
+  write.block.range = cursor_.get_range_from(write.first_token_index);
+}
+
+MergeClause Parser::parse_merge_clause() {
+  MergeClause clause;
+  cursor_.expect_token("WHEN");
+  if (cursor_.accept_sequence({"NOT", "MATCHED"})) {
+    clause.match =
+        cursor_.accept_sequence({"BY", "SOURCE"}) ? MergeMatch::kTargetOnly : MergeMatch::kSourceOnly;
+    if (clause.match == MergeMatch::kSourceOnly) cursor_.accept_sequence({"BY", "TARGET"});
+  } else {
+    cursor_.expect_token("MATCHED");
+  }
+  if (cursor_.accept_token("AND")) clause.condition_range = parse_expression().range;
+  cursor_.expect_token("THEN");
+  if (cursor_.accept_sequence({"DO", "NOTHING"})) return clause;
+  if (clause.match == MergeMatch::kSourceOnly) {
+    cursor_.expect_token("INSERT");
+    clause.action = MergeAction::kInsert;
+    if (cursor_.accept_sequence({"DEFAULT", "VALUES"})) return clause;
+    if (cursor_.peek_token().is("(")) clause.columns = cursor_.read_name_list();
+    clause.overrides_identity = cursor_.accept_sequence({"OVERRIDING", "SYSTEM", "VALUE"});
+    cursor_.expect_token("VALUES");
+    clause.values = parse_argument_list();
+    if (clause.values.empty()) cursor_.throw_syntax_error();
+  } else if (cursor_.accept_token("DELETE")) {
+    clause.action = MergeAction::kDelete;
+  } else {
+    cursor_.expect_token("UPDATE");
+    clause.action = MergeAction::kUpdate;
+    const uint32_t begin = cursor_.get_index();
+    Write update;
+    parse_assignments(update);
+    clause.assignment_range = cursor_.get_range_from(begin);
+  }
+  return clause;
 }
 
 void Parser::parse_assignments(Write& write) {
