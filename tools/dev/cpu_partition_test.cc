@@ -26,6 +26,17 @@ TEST(CpuPartitionTest, GivesEachCpuToOnePart) {
   EXPECT_TRUE(CPU_EQUAL(&covered, &cpus));
 }
 
+TEST(CpuPartitionTest, ReservesAnEmulatorCpuOnlyIfNoNodeRunsThere) {
+  CpuPartition partition = partition_cpus(make_even_cpus(32), kNodeSites, kDefaultLauncherCpuPercent);
+  reserve_emulator_cpu(partition);
+  EXPECT_EQ(partition.emulator_cpu_number, 62);
+  EXPECT_EQ(CPU_COUNT(&partition.launcher), 3);
+
+  partition = partition_cpus(make_even_cpus(8), kNodeSites, kDefaultLauncherCpuPercent);
+  reserve_emulator_cpu(partition);
+  EXPECT_EQ(partition.emulator_cpu_number, std::nullopt);
+}
+
 TEST(CpuPartitionTest, SharesASmallMachine) {
   const cpu_set_t cpus = make_even_cpus(8);
   const CpuPartition partition = partition_cpus(cpus, kNodeSites, kDefaultLauncherCpuPercent);

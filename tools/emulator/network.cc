@@ -26,6 +26,34 @@ void minimize_wakeup_delay() {
   sched_setscheduler(0, SCHED_FIFO, &parameters);
 }
 
+// A real-time policy would starve the kernel's threads on that CPU while this one polls.
+void move_to_cpu(int cpu_number) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  cpu_set_t cpus{};
+  CPU_SET(cpu_number, &cpus);
+  sched_setaffinity(0, sizeof cpus, &cpus);
+}
+
+// Tells a load from the heartbeats of an idle cluster. Each packet would cost a sleeping forwarder two
+// wake-ups, which a real link does not have.
+class LoadMeter {
+ public:
+  void record_read(TimePoint now) {
+    if (++read_count_ < kReadCount) return;
+    if (now - std::exchange(counted_since_, now) < kPeriod) busy_until_ = now + kPeriod;
+    read_count_ = 0;
+  }
+  bool is_busy(TimePoint now) const { return now < busy_until_; }
+
+ private:
+  static constexpr int kReadCount = 200;
+  static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+
+  int read_count_ = 0;
+  TimePoint counted_since_;
+  TimePoint busy_until_;
+};
+
 timespec make_timeout(Duration duration) {
   const int64_t nanoseconds = std::max(duration, Duration::zero()) / std::chrono::nanoseconds(1);
   return {.tv_sec = nanoseconds / std::nano::den, .tv_nsec = nanoseconds % std::nano::den};
@@ -33,7 +61,7 @@ timespec make_timeout(Duration duration) {
 
 }  // namespace
 
-Network::Network(const std::vector<size_t>& host_sites)
+Network::Network(const std::vector<size_t>& host_sites, std::optional<int> polling_cpu_number)
     : site_count_(std::ranges::max(host_sites) + 1),
       links_(site_count_ * site_count_),
       cuts_(host_sites.size() * host_sites.size()),
@@ -42,8 +70,18 @@ Network::Network(const std::vector<size_t>& host_sites)
   for (const size_t site : host_sites) {
     hosts_.push_back({site, create_network_namespace(kFirstHostAddress + hosts_.size())});
   }
+  if (polling_cpu_number) {
+    threads_.push_back(start_thread("emulator", [this, polling_cpu_number] {
+      move_to_cpu(*polling_cpu_number);
+      forward_packets(std::nullopt);
+    }));
+    return;
+  }
   for (size_t site = 0; site < site_count_; ++site) {
-    threads_.push_back(start_thread(fmt::format("emulator-{}", site), [this, site] { forward_site(site); }));
+    threads_.push_back(start_thread(fmt::format("emulator-{}", site), [this, site] {
+      minimize_wakeup_delay();
+      forward_packets(site);
+    }));
   }
 }
 
@@ -75,24 +113,30 @@ std::chrono::nanoseconds Network::get_cpu_time() {
   return total;
 }
 
-void Network::forward_site(size_t site) {
-  std::vector<size_t> site_hosts;
+void Network::forward_packets(std::optional<size_t> site) {
+  std::vector<size_t> source_hosts;
   std::vector<pollfd> descriptors;
   for (size_t host = 0; host < hosts_.size(); ++host) {
-    if (hosts_[host].site != site) continue;
-    site_hosts.push_back(host);
+    if (site && hosts_[host].site != site) continue;
+    source_hosts.push_back(host);
     descriptors.push_back({.fd = hosts_[host].network_namespace.tun_device.get_number(), .events = POLLIN});
   }
   descriptors.push_back({.fd = stop_event_.get_number(), .events = POLLIN});
 
-  minimize_wakeup_delay();
   std::string buffer(kMaxPacketBytes, '\0');
+  LoadMeter load;
   while (descriptors.back().revents == 0) {
-    const TimePoint next_arrival_time = deliver_arrived_packets(site);
-    const timespec timeout = make_timeout(next_arrival_time - Clock::now());
+    TimePoint next_arrival_time = TimePoint::max();
+    for (size_t source_site = 0; source_site < site_count_; ++source_site) {
+      if (site.value_or(source_site) == source_site)
+        next_arrival_time = std::min(next_arrival_time, deliver_arrived_packets(source_site));
+    }
+    const TimePoint now = Clock::now();
+    const timespec timeout = make_timeout(!site && load.is_busy(now) ? Duration() : next_arrival_time - now);
     if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) <= 0) continue;
-    for (size_t index = 0; index < site_hosts.size(); ++index) {
-      if (descriptors[index].revents != 0) read_packets(site_hosts[index], buffer);
+    load.record_read(now);
+    for (size_t index = 0; index < source_hosts.size(); ++index) {
+      if (descriptors[index].revents != 0) read_packets(source_hosts[index], buffer);
     }
   }
 }

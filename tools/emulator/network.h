@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -10,13 +11,14 @@
 
 namespace quorate::emulator {
 
-// Each host is a network namespace. One thread a site forwards the packets that its hosts send.
+// Each host is a network namespace. One thread a site forwards the packets that its hosts send, or one
+// thread with a CPU of its own forwards all.
 // Thread-safe. Hosts and sites are numbered from 0.
 class Network {
  public:
   // `host_sites` holds the site of each host. Needs acquire_namespace_privileges(). All links start
-  // perfect. Throws std::system_error.
-  explicit Network(const std::vector<size_t>& host_sites);
+  // perfect. No other busy thread may run on the CPU with `polling_cpu_number`. Throws std::system_error.
+  explicit Network(const std::vector<size_t>& host_sites, std::optional<int> polling_cpu_number = {});
   ~Network();
 
   static std::string get_host_address(size_t host);
@@ -34,7 +36,8 @@ class Network {
     NetworkNamespace network_namespace;
   };
 
-  void forward_site(size_t site);
+  // Forwards the packets of `site`, or of all sites while polling under load.
+  void forward_packets(std::optional<size_t> site);
   void read_packets(size_t source_host, std::string& buffer);
   TimePoint deliver_arrived_packets(size_t site);
 
