@@ -560,6 +560,10 @@ bool Core::expects_batch() const {
   return components_->master && components_->master->get_replicator().expects_batch();
 }
 
+void Core::set_batch_interval(Duration interval) {
+  components_->peers.set_batch_interval(interval);
+}
+
 Duration Core::get_piggyback_delay() const {
   return components_->peers.get_piggyback_delay();
 }

@@ -114,6 +114,8 @@ class Core {
   bool has_just_voted() const;  // In the last Output.
   bool expects_batch()
       const;  // Whether this is a master under load, whose own vote can wait for its next batch.
+  // Lengthens that wait while the master's batches are far apart although it is busy.
+  void set_batch_interval(Duration interval);
   Duration get_piggyback_delay() const;  // How long a message may wait to share a wake-up with another.
   std::optional<Index> get_voted_index(NodeId member) const;  // As last heard.
   // The nearest reachable node with intact state of the cluster's history that has applied `min_index`. A

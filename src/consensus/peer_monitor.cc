@@ -85,6 +85,8 @@ void PeerMonitor::run_timers() {
   placement_cost_us_ = compute_placement_cost_us();
   const Duration round_trip = find_quorum_round_trip(/*includes_unreachable=*/true).value_or(Duration());
   piggyback_delay_ = std::min(round_trip / kPiggybackDelaysPerRoundTrip, kMaxPiggybackDelay);
+  // A busy master seals a batch somewhat after its interval.
+  if (const Duration gap = batch_interval_ * 3 / 2; gap > kMaxPiggybackDelay) piggyback_delay_ = gap;
   for (auto& [id, peer] : peers_) {
     if (now - peer.ping_time < peer.ping_interval) continue;
     peer.ping_time = now;

@@ -51,6 +51,7 @@ class PeerMonitor {
   bool was_pinged_recently() const;
 
   // How long a message may wait for another: little, compared with the round trip to a quorum.
+  void set_batch_interval(Duration interval) { batch_interval_ = interval; }
   Duration get_piggyback_delay() const { return piggyback_delay_; }
 
   // The round trip to the nearest quorum, plus penalties. nullopt if the node cannot be master.
@@ -88,6 +89,7 @@ class PeerMonitor {
   TimePoint timer_time_;
   std::optional<uint64_t> placement_cost_us_;
   Duration piggyback_delay_{};
+  Duration batch_interval_{};
 };
 
 }  // namespace quorate::consensus

@@ -43,7 +43,7 @@ constexpr uint64_t kMaxTrustTermGapCount = 1'000'000;
 
 // Replication.
 // While batches are less than this apart, commits, votes and reads travel with them and their
-// acknowledgements.
+// acknowledgements. See Core::set_batch_interval for the exception.
 constexpr Duration kMaxPiggybackDelay = 1500us;
 constexpr Duration kReceiptDelay = 10ms;  // A follower that cannot vote yet reports receipt after this.
 constexpr Duration kRelayTimeout = 25ms;  // Beyond the round trip.

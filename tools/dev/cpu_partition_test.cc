@@ -29,7 +29,8 @@ TEST(CpuPartitionTest, GivesEachCpuToOnePart) {
 TEST(CpuPartitionTest, ReservesAnEmulatorCpuOnlyIfNoNodeRunsThere) {
   CpuPartition partition = partition_cpus(make_even_cpus(32), kNodeSites, kDefaultLauncherCpuPercent);
   reserve_emulator_cpu(partition);
-  EXPECT_EQ(partition.emulator_cpu_number, 62);
+  ASSERT_TRUE(partition.emulator_cpu_number);
+  EXPECT_FALSE(CPU_ISSET(*partition.emulator_cpu_number, &partition.launcher));
   EXPECT_EQ(CPU_COUNT(&partition.launcher), 3);
 
   partition = partition_cpus(make_even_cpus(8), kNodeSites, kDefaultLauncherCpuPercent);

@@ -17,6 +17,8 @@ constexpr uint32_t kFirstHostAddress = 0x0a580001;  // 10.88.0.1
 
 // Bounds how long one host's packets delay the deliveries and the other hosts.
 constexpr int kMaxPacketsPerTurn = 16;
+// One thread would delay the packets of three busy sites more than their wake-ups do.
+constexpr size_t kMaxPolledSiteCount = 2;
 
 // A forwarder stands for hardware, so it should not wait for a core behind the processes under test.
 // Without the privilege it keeps the default policy, and delays are less exact on a busy machine.
@@ -70,17 +72,17 @@ Network::Network(const std::vector<size_t>& host_sites, std::optional<int> polli
   for (const size_t site : host_sites) {
     hosts_.push_back({site, create_network_namespace(kFirstHostAddress + hosts_.size())});
   }
+  const size_t polled_site_count = polling_cpu_number ? std::min(site_count_, kMaxPolledSiteCount) : 0;
   if (polling_cpu_number) {
-    threads_.push_back(start_thread("emulator", [this, polling_cpu_number] {
+    threads_.push_back(start_thread("emulator", [=, this] {
       move_to_cpu(*polling_cpu_number);
-      forward_packets(std::nullopt);
+      forward_packets(0, polled_site_count, /*polls_under_load=*/true);
     }));
-    return;
   }
-  for (size_t site = 0; site < site_count_; ++site) {
+  for (size_t site = polled_site_count; site < site_count_; ++site) {
     threads_.push_back(start_thread(fmt::format("emulator-{}", site), [this, site] {
       minimize_wakeup_delay();
-      forward_packets(site);
+      forward_packets(site, site + 1, /*polls_under_load=*/false);
     }));
   }
 }
@@ -113,11 +115,11 @@ std::chrono::nanoseconds Network::get_cpu_time() {
   return total;
 }
 
-void Network::forward_packets(std::optional<size_t> site) {
+void Network::forward_packets(size_t first_site, size_t end_site, bool polls_under_load) {
   std::vector<size_t> source_hosts;
   std::vector<pollfd> descriptors;
   for (size_t host = 0; host < hosts_.size(); ++host) {
-    if (site && hosts_[host].site != site) continue;
+    if (hosts_[host].site < first_site || hosts_[host].site >= end_site) continue;
     source_hosts.push_back(host);
     descriptors.push_back({.fd = hosts_[host].network_namespace.tun_device.get_number(), .events = POLLIN});
   }
@@ -127,12 +129,10 @@ void Network::forward_packets(std::optional<size_t> site) {
   LoadMeter load;
   while (descriptors.back().revents == 0) {
     TimePoint next_arrival_time = TimePoint::max();
-    for (size_t source_site = 0; source_site < site_count_; ++source_site) {
-      if (site.value_or(source_site) == source_site)
-        next_arrival_time = std::min(next_arrival_time, deliver_arrived_packets(source_site));
-    }
+    for (size_t site = first_site; site < end_site; ++site)
+      next_arrival_time = std::min(next_arrival_time, deliver_arrived_packets(site));
     const TimePoint now = Clock::now();
-    const timespec timeout = make_timeout(!site && load.is_busy(now) ? Duration() : next_arrival_time - now);
+    const timespec timeout = make_timeout(polls_under_load && load.is_busy(now) ? Duration() : next_arrival_time - now);
     if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) <= 0) continue;
     load.record_read(now);
     for (size_t index = 0; index < source_hosts.size(); ++index) {

@@ -11,8 +11,8 @@
 
 namespace quorate::emulator {
 
-// Each host is a network namespace. One thread a site forwards the packets that its hosts send, or one
-// thread with a CPU of its own forwards all.
+// Each host is a network namespace. One thread a site forwards the packets that its hosts send. Given
+// a CPU of its own, one thread polls for the first two sites instead.
 // Thread-safe. Hosts and sites are numbered from 0.
 class Network {
  public:
@@ -36,8 +36,7 @@ class Network {
     NetworkNamespace network_namespace;
   };
 
-  // Forwards the packets of `site`, or of all sites while polling under load.
-  void forward_packets(std::optional<size_t> site);
+  void forward_packets(size_t first_site, size_t end_site, bool polls_under_load);
   void read_packets(size_t source_host, std::string& buffer);
   TimePoint deliver_arrived_packets(size_t site);
 

@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -12,6 +14,7 @@
 #include <sstream>
 
 #include "base/cpu/cpu_plan.h"
+#include "base/cpu/interrupts.h"
 #include "base/metrics.h"
 #include "base/thread.h"
 
@@ -36,6 +39,19 @@ struct SchedulingAttributes {
   uint64_t deadline_ns = 0;
   uint64_t period_ns = 0;
 };
+
+constexpr size_t kNoWorker = SIZE_MAX;
+
+// Read without a lock, in polling loops.
+struct alignas(64) PollingState {
+  std::atomic<bool> is_beneficial = false;
+  std::atomic<size_t> worker_count = 0;         // Those with a lower index may poll.
+  std::atomic<size_t> lender_index = kNoWorker;  // The worker whose CPU the network thread has.
+  std::atomic<bool> is_lender_active = false;
+};
+
+PollingState polling;
+thread_local size_t current_worker_index = kNoWorker;
 
 Seconds read_cpu_clock(clockid_t clock_id) {
   timespec time{};
@@ -72,6 +88,12 @@ class Assignment {
     if (reserved_count_ > 0) apply_mask(gettid());
   }
 
+  void add_network_thread() {
+    const std::lock_guard lock(mutex_);
+    network_thread_id_ = gettid();
+    pthread_getcpuclockid(pthread_self(), &network_thread_.clock_id);
+  }
+
   void remove_worker() {
     const std::lock_guard lock(mutex_);
     workers_.erase(gettid());
@@ -90,21 +112,35 @@ class Assignment {
     sched_setaffinity(0, sizeof cpus, &cpus);
   }
 
-  // Since the last call.
-  Seconds take_worker_time() {
+  // Sets `workers` and `last_worker`. `elapsed` is the time since the last call.
+  CpuPlan::Usage take_worker_usage(Seconds elapsed) {
     const std::lock_guard lock(mutex_);
-    Seconds total{};
+    CpuPlan::Usage usage;
     for (auto& [thread_id, worker] : workers_) {
-      const Seconds cpu_time = read_cpu_clock(worker.clock_id);
-      total += cpu_time - std::exchange(worker.cpu_time, cpu_time);
+      const double worker_usage = worker.take_cpu_time() / elapsed;
+      usage.workers += worker_usage;
+      if (worker.index + 1 == reserved_count_) usage.last_worker += worker_usage;
     }
-    return total;
+    const Seconds network_time = network_thread_id_ != 0 ? network_thread_.take_cpu_time() : Seconds();
+    if (polling.lender_index != kNoWorker) usage.workers += network_time / elapsed;
+    return usage;
+  }
+
+  // Call after update_masks.
+  void update_polling(const CpuPlan& plan) {
+    const std::lock_guard lock(mutex_);
+    const size_t lender_index = plan.may_network_poll() ? reserved_count_ - 1 : kNoWorker;
+    polling.worker_count = plan.may_workers_poll() ? std::min(reserved_count_, lender_index) : 0;
+    if (polling.lender_index.exchange(lender_index) == lender_index) return;
+    polling.is_lender_active = false;
+    if (network_thread_id_ != 0 && network_thread_id_ != released_thread_id_) apply_mask(network_thread_id_);
   }
 
   void update_masks(std::vector<int> cpu_numbers, size_t reserved_count) {
     const std::lock_guard lock(mutex_);
-    if (reserved_count == reserved_count_ && (reserved_count == 0 || cpu_numbers == cpu_numbers_)) return;
-    cpu_numbers_ = std::move(cpu_numbers);
+    if (reserved_count == reserved_count_ &&
+        (reserved_count == 0 || std::ranges::is_permutation(cpu_numbers, cpu_numbers_))) return;
+    cpu_numbers_ = sort_by_interrupts(std::move(cpu_numbers));
     reserved_count_ = reserved_count;
     // That also covers the threads of libraries.
     std::error_code error;
@@ -117,21 +153,28 @@ class Assignment {
 
  private:
   struct Worker {
+    Seconds take_cpu_time() {
+      const Seconds old_time = std::exchange(cpu_time, read_cpu_clock(clock_id));
+      return cpu_time - old_time;
+    }
+
     size_t index = 0;
     clockid_t clock_id{};
     Seconds cpu_time{};
   };
 
-  // The reserved CPUs are the last ones, since devices tend to interrupt the first. Workers past the
+  // The reserved CPUs are the last ones, which devices interrupt least. Workers past the
   // pool's concurrency stand in for blocked ones, so they may run anywhere. A failure leaves the old mask,
   // which is harmless.
   void apply_mask(pid_t thread_id) const {
     std::span<const int> numbers = cpu_numbers_;
     const auto worker = workers_.find(thread_id);
     const bool is_worker = worker != workers_.end();
-    if (is_worker && worker->second.index < reserved_count_) {
-      numbers = numbers.last(worker->second.index + 1).first(1);
-    } else if (!is_worker || worker->second.index < get_worker_count(numbers.size())) {
+    size_t index = is_worker ? worker->second.index : kNoWorker;
+    if (thread_id == network_thread_id_) index = polling.lender_index;
+    if (index < reserved_count_) {
+      numbers = numbers.last(index + 1).first(1);
+    } else if (!is_worker || index < get_worker_count(numbers.size())) {
       numbers = numbers.first(numbers.size() - reserved_count_);
     }
     cpu_set_t cpus{};
@@ -141,6 +184,8 @@ class Assignment {
 
   std::mutex mutex_;
   std::map<pid_t, Worker> workers_;
+  pid_t network_thread_id_ = 0;
+  Worker network_thread_;
   std::vector<int> cpu_numbers_;
   size_t reserved_count_ = 0;
   pid_t released_thread_id_ = 0;
@@ -155,6 +200,7 @@ Assignment& get_assignment() {
 void run_assigner(Wakeup& wakeup) {
   auto& reserved_gauge =
       metrics::get_gauge("quorate_reserved_cpus", "CPUs that one worker each has to itself");
+  auto& polling_gauge = metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
   CpuPlan plan;
   TimePoint sampled_at = Clock::now();
   Seconds process_time = read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
@@ -170,13 +216,17 @@ void run_assigner(Wakeup& wakeup) {
     }
     const cpu_set_t cpus = get_process_cpus();
     const std::optional<Seconds> old_unused_time = std::exchange(unused_time, read_unused_time(cpus));
-    const double worker_usage = get_assignment().take_worker_time() / elapsed;
+    CpuPlan::Usage usage = get_assignment().take_worker_usage(elapsed);
     if (!old_unused_time || !unused_time) continue;
     const double busy_usage = CPU_COUNT(&cpus) - (*unused_time - *old_unused_time) / elapsed;
-    const size_t reserved_count = plan.update({static_cast<size_t>(CPU_COUNT(&cpus)), worker_usage,
-                                               own_usage - worker_usage, busy_usage - own_usage},
-                                              now);
+    usage.cpu_count = CPU_COUNT(&cpus);
+    usage.other_threads = own_usage - usage.workers;
+    usage.other_processes = busy_usage - own_usage;
+    usage.benefits_from_polling = polling.is_beneficial;
+    const size_t reserved_count = plan.update(usage, now);
     get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count);
+    get_assignment().update_polling(plan);
+    polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
     reserved_gauge.Set(static_cast<double>(reserved_count));
   }
 }
@@ -217,12 +267,33 @@ void request_short_time_slice() {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-WorkerCpuScope::WorkerCpuScope(size_t worker_index) {
+WorkerCpuScope::WorkerCpuScope(size_t worker_index) : worker_index_(worker_index) {
+  current_worker_index = worker_index;
   get_assignment().add_worker(worker_index);
+}
+
+void WorkerCpuScope::set_active(bool is_active) const {
+  if (worker_index_ == polling.lender_index) polling.is_lender_active = is_active;
 }
 
 WorkerCpuScope::~WorkerCpuScope() {
   get_assignment().remove_worker();
+}
+
+void register_network_thread() {
+  get_assignment().add_network_thread();
+}
+
+void set_polling_beneficial(bool is_beneficial) {
+  if (polling.is_beneficial != is_beneficial) polling.is_beneficial = is_beneficial;
+}
+
+bool may_worker_poll() {
+  return polling.is_beneficial && current_worker_index < polling.worker_count;
+}
+
+bool may_network_poll() {
+  return polling.is_beneficial && polling.lender_index != kNoWorker && !polling.is_lender_active;
 }
 
 CpuAssigner::CpuAssigner() : thread_(start_thread("cpu_assigner", [this] { run_assigner(wakeup_); })) {}

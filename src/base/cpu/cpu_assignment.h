@@ -4,6 +4,7 @@
 
 #include <sched.h>
 
+#include <boost/atomic/detail/pause.hpp>
 #include <thread>
 #include <vector>
 
@@ -30,7 +31,26 @@ class WorkerCpuScope {
   explicit WorkerCpuScope(size_t worker_index);
   WorkerCpuScope(const WorkerCpuScope&) = delete;
   ~WorkerCpuScope();
+
+  // Call before and after the thread waits for work.
+  void set_active(bool is_active) const;
+
+ private:
+  const size_t worker_index_;
 };
+
+// Lets the calling thread, which must never exit, borrow a reserved CPU. See CpuPlan.
+void register_network_thread();
+// Whether the load is high enough to spend spare CPU time on latency, and low enough to have some.
+void set_polling_beneficial(bool is_beneficial);
+// Whether the calling worker, or the network thread, should now poll for work instead of sleeping.
+bool may_worker_poll();
+bool may_network_poll();
+// Takes about a microsecond, in which another thread of the same core runs faster.
+inline void pause_polling() {
+  constexpr int kPauseCount = 32;
+  for (int count = 0; count < kPauseCount; ++count) boost::atomics::detail::pause();
+}
 
 // Measures the usage of the CPUs, and updates the masks. Without one, no mask is ever changed.
 class CpuAssigner {

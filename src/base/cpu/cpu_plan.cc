@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace quorate {
 namespace {
@@ -20,6 +21,8 @@ constexpr double kMaxForeignUsage = 0.4;
 constexpr Duration kSharingMemory = std::chrono::seconds(5);
 constexpr double kSmoothingFactor = 0.3;
 constexpr double kDemandDecay = 0.9;
+constexpr size_t kMinReservedCountToLend = 3;
+constexpr double kMaxLenderUsage = 0.15;
 
 }  // namespace
 
@@ -29,6 +32,15 @@ size_t get_worker_count(size_t cpu_count) {
 }
 
 size_t CpuPlan::update(const Usage& usage, TimePoint now) {
+  const size_t reserved_count = count_reserved_cpus(usage, now);
+  const bool was_polling = std::exchange(may_workers_poll_, usage.benefits_from_polling && reserved_count > 0);
+  // Only a whole period under the load shows whether the last worker is needed.
+  may_network_poll_ = was_polling && may_workers_poll_ && reserved_count >= kMinReservedCountToLend &&
+                      usage.last_worker < kMaxLenderUsage;
+  return reserved_count;
+}
+
+size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   own_usage_ = std::lerp(own_usage_, usage.workers + usage.other_threads, kSmoothingFactor);
   other_process_usage_ = std::lerp(other_process_usage_, usage.other_processes, kSmoothingFactor);
   other_thread_demand_ = std::max(other_thread_demand_ * kDemandDecay, usage.other_threads);

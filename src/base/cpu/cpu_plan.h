@@ -12,21 +12,33 @@ namespace quorate {
 // Entries are installed in order, so the worker that waits delays every vote for milliseconds. A reserved CPU
 // prevents that, but harms a node that shares its CPUs, since the kernel can then not move the worker. So
 // CPUs are reserved only while the node has been seen to own them. See journal/cpu-assignment.md.
+//
+// Waking an idle CPU takes longer than a command, so under load a thread on a reserved CPU polls instead of
+// sleeping. The network thread can borrow the last worker's CPU for that. See journal/busy-polling.md.
 // Not thread-safe.
 class CpuPlan {
  public:
   // Of one period, in CPUs.
   struct Usage {
     size_t cpu_count = 0;  // That the process may run on.
-    double workers = 0;
+    double workers = 0;  // With the network thread while it has a reserved CPU.
     double other_threads = 0;
     double other_processes = 0;  // On those CPUs.
+    double last_worker = 0;  // Of those with a reserved CPU.
+    bool benefits_from_polling = false;
   };
 
   // Returns the number of reserved CPUs, which is at most get_worker_count(usage.cpu_count).
   size_t update(const Usage& usage, TimePoint now);
+  // As of the last update.
+  bool may_workers_poll() const { return may_workers_poll_; }
+  bool may_network_poll() const { return may_network_poll_; }
 
  private:
+  size_t count_reserved_cpus(const Usage& usage, TimePoint now);
+
+  bool may_workers_poll_ = false;
+  bool may_network_poll_ = false;
   bool owns_cpus_ = false;
   TimePoint shared_until_;
   double other_thread_demand_ = 0;  // The recent peak.

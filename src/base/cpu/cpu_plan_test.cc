@@ -44,6 +44,18 @@ TEST_F(CpuPlanTest, BusyReadersTakeTheReservedCpusBack) {
   EXPECT_EQ(reserved_count, 0);
 }
 
+TEST_F(CpuPlanTest, ThreadsPollOnlyOnReservedCpusThatNoWorkerNeeds) {
+  report_usage({5, 1, 1, 0, /*last_worker=*/0, /*benefits_from_polling=*/false});
+  EXPECT_FALSE(plan_.may_workers_poll() || plan_.may_network_poll());
+  report_usage({5, 1, 1, 0, /*last_worker=*/0, /*benefits_from_polling=*/true});
+  EXPECT_TRUE(plan_.may_workers_poll() && plan_.may_network_poll());
+  report_usage({5, 3.5, 1, 0, /*last_worker=*/0.5, /*benefits_from_polling=*/true}, /*period_count=*/1);
+  EXPECT_TRUE(plan_.may_workers_poll());
+  EXPECT_FALSE(plan_.may_network_poll());
+  report_usage({5, 1, 1, /*other_processes=*/2, /*last_worker=*/0, /*benefits_from_polling=*/true});
+  EXPECT_FALSE(plan_.may_workers_poll() || plan_.may_network_poll());
+}
+
 TEST_F(CpuPlanTest, SmallMachineReservesNone) {
   EXPECT_EQ(report_usage({3, 0.5, 0.5, 0}), 0);
 }

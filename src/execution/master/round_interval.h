@@ -13,12 +13,13 @@ namespace quorate::execution {
 class RoundInterval {
  public:
   static constexpr Duration kMinInterval = std::chrono::microseconds(400);
-  // Less than consensus::kMaxPiggybackDelay, even for an overdue batch.
-  static constexpr Duration kMaxInterval = std::chrono::microseconds(1200);
+  static constexpr Duration kMaxInterval = std::chrono::microseconds(2400);
 
   // Short rounds save nothing beside a longer wait than kMinQueueDelay, and may be its cause.
   void record_queue_delay(Duration delay, TimePoint now) {
-    if (delay > kMinQueueDelay) queued_until_ = now + kQueueMemory;
+    if (delay <= kMinQueueDelay) return;
+    queued_interval_ = std::min(delay / kQueueDelayPerInterval, kMaxInterval);
+    queued_until_ = now + kQueueMemory;
   }
 
   // `index` is the end of the log at `now`. Returns the interval.
@@ -32,21 +33,31 @@ class RoundInterval {
         std::clamp((rate - kMaxShortRoundRate) / (kMinLongRoundRate - kMaxShortRoundRate), 0.0, 1.0);
     sampled_at_ = now;
     sampled_index_ = index;
-    if (now < queued_until_) return interval_ = kMaxInterval;
-    return interval_ =
-               kMinInterval + std::chrono::duration_cast<Duration>((kMaxInterval - kMinInterval) * load);
+    interval_ = kMinInterval + std::chrono::duration_cast<Duration>((kMaxInterval - kMinInterval) * load);
+    if (now < queued_until_) interval_ = std::max(interval_, queued_interval_);
+    if (rate >= kMinPollingRate && rate <= kMaxShortRoundRate && now >= queued_until_)
+      polls_until_ = now + kPollingMemory;
+    return interval_;
   }
+
+  // See CpuPlan.
+  bool benefits_from_polling(TimePoint now) const { return now < polls_until_; }
 
  private:
   static constexpr Duration kSampleDuration = std::chrono::milliseconds(20);
   static constexpr Duration kMinQueueDelay = std::chrono::milliseconds(8);
   static constexpr Duration kQueueMemory = std::chrono::milliseconds(50);
+  static constexpr int kQueueDelayPerInterval = 6;
+  static constexpr Duration kPollingMemory = std::chrono::milliseconds(100);
   // Entries a second.
+  static constexpr double kMinPollingRate = 20'000;
   static constexpr double kMaxShortRoundRate = 50'000;
   static constexpr double kMinLongRoundRate = 130'000;
 
   TimePoint sampled_at_;
   TimePoint queued_until_;
+  Duration queued_interval_{};
+  TimePoint polls_until_;
   Index sampled_index_;
   Duration interval_ = kMinInterval;
 };

@@ -25,5 +25,21 @@ TEST(RoundIntervalTest, GrowsWithTheRateAndWhileWorkQueuesUp) {
   EXPECT_EQ(run_at_rate(5), RoundInterval::kMinInterval);
 }
 
+TEST(RoundIntervalTest, PollingNeedsAModerateRate) {
+  RoundInterval interval;
+  TimePoint now = TimePoint() + std::chrono::hours(1);
+  Index index;
+  const auto polls_at_rate = [&](uint64_t entries_per_ms) {
+    for (int sample = 0; sample < 10; ++sample)
+      interval.update(index = index + 20 * entries_per_ms, now += milliseconds(20));
+    return interval.benefits_from_polling(now);
+  };
+  EXPECT_FALSE(polls_at_rate(10));
+  EXPECT_TRUE(polls_at_rate(40));
+  EXPECT_FALSE(polls_at_rate(100));
+  EXPECT_TRUE(polls_at_rate(40));
+  EXPECT_FALSE(polls_at_rate(0));
+}
+
 }  // namespace
 }  // namespace quorate::execution

@@ -44,6 +44,8 @@ class WriteRouter {
   // Call about every 10 ms. See LagMonitor.
   void exchange_lags(const consensus::Core& core, Index installed_index, TimePoint now);
 
+  const execution::RoundInterval& get_rounds() const { return round_interval_source_; }
+  Duration get_round_interval() const { return round_interval_; }
   Admission& get_admission() { return tracker_.get_admission(); }
   WriteTracker& get_tracker() { return tracker_; }
 
