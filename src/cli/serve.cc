@@ -34,6 +34,7 @@ struct ServeOptions {
   std::filesystem::path data_directory;
   std::filesystem::path marker_directory;
   std::filesystem::path peer_network_namespace;
+  bool allows_polling = true;
   bool has_computed_files = false;
 };
 
@@ -151,7 +152,7 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
     const http::Server http_server(node_config, http::AccessPolicy(config),
                                    make_node_endpoints(config, *node, options.data_directory));
     publish_certificate_expiry(config);
-    const CpuAssigner cpu_assigner;
+    const CpuAssigner cpu_assigner(options.allows_polling);
     spdlog::info("node {} of cluster {} serves SQL on {} and HTTP on {}", node_config.name, config.name,
                  format_address(node_config.sql_address), format_address(node_config.http_address));
 
@@ -188,6 +189,7 @@ void add_serve_command(CLI::App& app, char** arguments) {
       ->check(CLI::ExistingDirectory);
   command.add_option("--peer-network-namespace", options->peer_network_namespace,
                      "Open the peer links in this network namespace, such as /run/netns/backbone");
+  command.add_flag("!--no-busy-polling", options->allows_polling, "Never spend idle CPU time on a lower latency");
   command.add_flag("--computed-files", options->has_computed_files,
                    "For benchmarks: --data-dir has a computed preload from bench-preload");
   command.callback([options, arguments] { run_node(*options, arguments); });

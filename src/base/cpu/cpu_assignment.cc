@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "base/cpu/cpu_plan.h"
+#include "base/cpu/cpu_quota.h"
 #include "base/cpu/interrupts.h"
 #include "base/metrics.h"
 #include "base/thread.h"
@@ -51,6 +52,7 @@ struct alignas(64) PollingState {
 };
 
 PollingState polling;
+std::atomic<bool> is_shedding_load = false;
 thread_local size_t current_worker_index = kNoWorker;
 
 Seconds read_cpu_clock(clockid_t clock_id) {
@@ -197,7 +199,7 @@ Assignment& get_assignment() {
   return assignment;
 }
 
-void run_assigner(Wakeup& wakeup) {
+void run_assigner(Wakeup& wakeup, bool allows_polling) {
   auto& reserved_gauge =
       metrics::get_gauge("quorate_reserved_cpus", "CPUs that one worker each has to itself");
   auto& polling_gauge = metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
@@ -222,7 +224,8 @@ void run_assigner(Wakeup& wakeup) {
     usage.cpu_count = CPU_COUNT(&cpus);
     usage.other_threads = own_usage - usage.workers;
     usage.other_processes = busy_usage - own_usage;
-    usage.benefits_from_polling = polling.is_beneficial;
+    usage.benefits_from_polling = allows_polling && polling.is_beneficial && !has_cpu_quota();
+ usage.is_shedding_load = is_shedding_load;
     const size_t reserved_count = plan.update(usage, now);
     get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count);
     get_assignment().update_polling(plan);
@@ -288,6 +291,10 @@ void set_polling_beneficial(bool is_beneficial) {
   if (polling.is_beneficial != is_beneficial) polling.is_beneficial = is_beneficial;
 }
 
+void set_shedding_load(bool is_shedding) {
+  is_shedding_load = is_shedding;
+}
+
 bool may_worker_poll() {
   return polling.is_beneficial && current_worker_index < polling.worker_count;
 }
@@ -296,6 +303,6 @@ bool may_network_poll() {
   return polling.is_beneficial && polling.lender_index != kNoWorker && !polling.is_lender_active;
 }
 
-CpuAssigner::CpuAssigner() : thread_(start_thread("cpu_assigner", [this] { run_assigner(wakeup_); })) {}
+CpuAssigner::CpuAssigner(bool allows_polling) : thread_(start_thread("cpu_assigner", [=, this] { run_assigner(wakeup_, allows_polling); })) {}
 
 }  // namespace quorate

@@ -43,6 +43,7 @@ class WorkerCpuScope {
 void register_network_thread();
 // Whether the load is high enough to spend spare CPU time on latency, and low enough to have some.
 void set_polling_beneficial(bool is_beneficial);
+void set_shedding_load(bool is_shedding);  // See CpuPlan::Usage.
 // Whether the calling worker, or the network thread, should now poll for work instead of sleeping.
 bool may_worker_poll();
 bool may_network_poll();
@@ -55,7 +56,8 @@ inline void pause_polling() {
 // Measures the usage of the CPUs, and updates the masks. Without one, no mask is ever changed.
 class CpuAssigner {
  public:
-  CpuAssigner();
+  // No thread polls without `allows_polling`, or under a CPU quota.
+  explicit CpuAssigner(bool allows_polling);
   ~CpuAssigner() { wakeup_.close(); }
 
  private:

@@ -23,6 +23,7 @@ constexpr double kSmoothingFactor = 0.3;
 constexpr double kDemandDecay = 0.9;
 constexpr size_t kMinReservedCountToLend = 3;
 constexpr double kMaxLenderUsage = 0.15;
+constexpr double kWorkerUsageMargin = 0.25;
 
 }  // namespace
 
@@ -55,7 +56,8 @@ size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   const size_t shared_count =
       std::clamp(static_cast<size_t>(std::ceil(other_thread_demand_ / kMaxSharedCpuLoad)), kMinSharedCpuCount,
                  usage.cpu_count);
-  return std::min(get_worker_count(usage.cpu_count), usage.cpu_count - shared_count);
+  const size_t kept_count = usage.is_shedding_load && !may_workers_poll_ ? std::lround(usage.workers + kWorkerUsageMargin) : 0;
+  return std::min(get_worker_count(usage.cpu_count), std::max(kept_count, usage.cpu_count - shared_count));
 }
 
 }  // namespace quorate

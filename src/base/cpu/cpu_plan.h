@@ -26,6 +26,8 @@ class CpuPlan {
     double other_processes = 0;  // On those CPUs.
     double last_worker = 0;  // Of those with a reserved CPU.
     bool benefits_from_polling = false;
+    // The other threads would then spend more CPUs on refusals, so busy workers keep theirs.
+    bool is_shedding_load = false;
   };
 
   // Returns the number of reserved CPUs, which is at most get_worker_count(usage.cpu_count).

@@ -56,6 +56,12 @@ TEST_F(CpuPlanTest, ThreadsPollOnlyOnReservedCpusThatNoWorkerNeeds) {
   EXPECT_FALSE(plan_.may_workers_poll() || plan_.may_network_poll());
 }
 
+TEST_F(CpuPlanTest, RefusalsTakeNoCpuFromBusyWorkers) {
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1.8, .other_threads = 2}), 1);
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1.8, .other_threads = 2, .is_shedding_load = true}), 2);
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 0.5, .other_threads = 2, .is_shedding_load = true}), 1);
+}
+
 TEST_F(CpuPlanTest, SmallMachineReservesNone) {
   EXPECT_EQ(report_usage({3, 0.5, 0.5, 0}), 0);
 }

@@ -6,7 +6,11 @@
 namespace quorate::pgwire {
 namespace {
 
-constexpr std::string_view kSessionMessageTypes = "BCdcfDEHFPQSX";
+constexpr auto kIsSessionMessageType = [] {
+  std::array<bool, 256> flags{};
+  for (const uint8_t type : std::string_view("BCdcfDEHFPQSX")) flags[type] = true;
+  return flags;
+}();
 // No client library sends more, so a larger length means that the framing is lost.
 constexpr uint32_t kMaxPlausibleLength = kGiB;
 
@@ -59,7 +63,7 @@ std::optional<Message> MessageStream::read_buffered_message() {
   MessageReader header(unread);
   const char type = header.read_byte();
   const uint32_t length = header.read_uint32();
-  if (kSessionMessageTypes.find(type) == std::string_view::npos) {
+  if (!kIsSessionMessageType[static_cast<uint8_t>(type)]) {
     throw FatalError(sqlstate::kProtocolViolation,
                      fmt::format("invalid frontend message type {}", static_cast<uint8_t>(type)));
   }

@@ -186,6 +186,9 @@ void Reply::add_portal_description(std::shared_ptr<Portal> portal) {
 
 void Reply::add_execution(std::shared_ptr<Portal> portal, size_t max_row_count,
                           std::optional<size_t> statement_index) {
+  const StatementKind kind = portal->statement->parsed.kind;
+  if ((kind == StatementKind::kBegin || kind == StatementKind::kSet) && !statement_index && portal->result)
+    return append_command_complete(bytes_, portal->result->tag);
   slot_bytes_ += sizeof(Slot) + sizeof(Portal) + portal->estimated_bytes;
   // The statement of a simple query belongs to its portal alone.
   if (portal->query_offset) slot_bytes_ += sizeof(PreparedStatement);

@@ -35,6 +35,8 @@ class Reply {
   void add_skip_flag(std::shared_ptr<bool> is_skipped);
 
   bool is_empty() const { return bytes_.empty() && slots_.empty(); }
+  // Whether get_bytes has the whole reply.
+  bool is_complete() const { return slots_.empty() && skip_flags_.empty(); }
   bool may_return_rows() const { return may_return_rows_; }
   size_t estimate_bytes() const { return bytes_.size() + slot_bytes_; }
 

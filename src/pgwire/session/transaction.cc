@@ -208,7 +208,8 @@ void Transaction::end_transaction(bool is_committed) {
   context_.portals.end_transaction();
   if (is_committed && !state_.updated_rows.empty() && !state_.has_read_back) read_back_table_.clear();
   if (context_.locks.has_locks()) context_.locks.end_transaction(state_.is_lock_fence_applied);
-  state_ = {};
+  std::destroy_at(&state_);  // Cheaper than building a temporary and moving each member.
+  std::construct_at(&state_);
 }
 
 Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
