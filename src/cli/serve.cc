@@ -189,7 +189,8 @@ void add_serve_command(CLI::App& app, char** arguments) {
       ->check(CLI::ExistingDirectory);
   command.add_option("--peer-network-namespace", options->peer_network_namespace,
                      "Open the peer links in this network namespace, such as /run/netns/backbone");
-  command.add_flag("!--no-busy-polling", options->allows_polling, "Never spend idle CPU time on a lower latency");
+  command.add_flag("!--no-busy-polling", options->allows_polling,
+                   "Never spend idle CPU time on a lower latency");
   command.add_flag("--computed-files", options->has_computed_files,
                    "For benchmarks: --data-dir has a computed preload from bench-preload");
   command.callback([options, arguments] { run_node(*options, arguments); });

@@ -132,7 +132,8 @@ void Network::forward_packets(size_t first_site, size_t end_site, bool polls_und
     for (size_t site = first_site; site < end_site; ++site)
       next_arrival_time = std::min(next_arrival_time, deliver_arrived_packets(site));
     const TimePoint now = Clock::now();
-    const timespec timeout = make_timeout(polls_under_load && load.is_busy(now) ? Duration() : next_arrival_time - now);
+    const timespec timeout =
+        make_timeout(polls_under_load && load.is_busy(now) ? Duration() : next_arrival_time - now);
     if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) <= 0) continue;
     load.record_read(now);
     for (size_t index = 0; index < source_hosts.size(); ++index) {

@@ -46,7 +46,7 @@ constexpr size_t kNoWorker = SIZE_MAX;
 // Read without a lock, in polling loops.
 struct alignas(64) PollingState {
   std::atomic<bool> is_beneficial = false;
-  std::atomic<size_t> worker_count = 0;         // Those with a lower index may poll.
+  std::atomic<size_t> worker_count = 0;          // Those with a lower index may poll.
   std::atomic<size_t> lender_index = kNoWorker;  // The worker whose CPU the network thread has.
   std::atomic<bool> is_lender_active = false;
 };
@@ -141,7 +141,8 @@ class Assignment {
   void update_masks(std::vector<int> cpu_numbers, size_t reserved_count) {
     const std::lock_guard lock(mutex_);
     if (reserved_count == reserved_count_ &&
-        (reserved_count == 0 || std::ranges::is_permutation(cpu_numbers, cpu_numbers_))) return;
+        (reserved_count == 0 || std::ranges::is_permutation(cpu_numbers, cpu_numbers_)))
+      return;
     cpu_numbers_ = sort_by_interrupts(std::move(cpu_numbers));
     reserved_count_ = reserved_count;
     // That also covers the threads of libraries.
@@ -202,7 +203,8 @@ Assignment& get_assignment() {
 void run_assigner(Wakeup& wakeup, bool allows_polling) {
   auto& reserved_gauge =
       metrics::get_gauge("quorate_reserved_cpus", "CPUs that one worker each has to itself");
-  auto& polling_gauge = metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
+  auto& polling_gauge =
+      metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
   CpuPlan plan;
   TimePoint sampled_at = Clock::now();
   Seconds process_time = read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
@@ -225,7 +227,7 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.other_threads = own_usage - usage.workers;
     usage.other_processes = busy_usage - own_usage;
     usage.benefits_from_polling = allows_polling && polling.is_beneficial && !has_cpu_quota();
- usage.is_shedding_load = is_shedding_load;
+    usage.is_shedding_load = is_shedding_load;
     const size_t reserved_count = plan.update(usage, now);
     get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count);
     get_assignment().update_polling(plan);
@@ -303,6 +305,7 @@ bool may_network_poll() {
   return polling.is_beneficial && polling.lender_index != kNoWorker && !polling.is_lender_active;
 }
 
-CpuAssigner::CpuAssigner(bool allows_polling) : thread_(start_thread("cpu_assigner", [=, this] { run_assigner(wakeup_, allows_polling); })) {}
+CpuAssigner::CpuAssigner(bool allows_polling)
+    : thread_(start_thread("cpu_assigner", [=, this] { run_assigner(wakeup_, allows_polling); })) {}
 
 }  // namespace quorate

@@ -34,7 +34,8 @@ size_t get_worker_count(size_t cpu_count) {
 
 size_t CpuPlan::update(const Usage& usage, TimePoint now) {
   const size_t reserved_count = count_reserved_cpus(usage, now);
-  const bool was_polling = std::exchange(may_workers_poll_, usage.benefits_from_polling && reserved_count > 0);
+  const bool was_polling =
+      std::exchange(may_workers_poll_, usage.benefits_from_polling && reserved_count > 0);
   // Only a whole period under the load shows whether the last worker is needed.
   may_network_poll_ = was_polling && may_workers_poll_ && reserved_count >= kMinReservedCountToLend &&
                       usage.last_worker < kMaxLenderUsage;
@@ -56,7 +57,8 @@ size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   const size_t shared_count =
       std::clamp(static_cast<size_t>(std::ceil(other_thread_demand_ / kMaxSharedCpuLoad)), kMinSharedCpuCount,
                  usage.cpu_count);
-  const size_t kept_count = usage.is_shedding_load && !may_workers_poll_ ? std::lround(usage.workers + kWorkerUsageMargin) : 0;
+  const size_t kept_count =
+      usage.is_shedding_load && !may_workers_poll_ ? std::lround(usage.workers + kWorkerUsageMargin) : 0;
   return std::min(get_worker_count(usage.cpu_count), std::max(kept_count, usage.cpu_count - shared_count));
 }
 

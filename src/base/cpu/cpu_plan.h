@@ -21,10 +21,10 @@ class CpuPlan {
   // Of one period, in CPUs.
   struct Usage {
     size_t cpu_count = 0;  // That the process may run on.
-    double workers = 0;  // With the network thread while it has a reserved CPU.
+    double workers = 0;    // With the network thread while it has a reserved CPU.
     double other_threads = 0;
     double other_processes = 0;  // On those CPUs.
-    double last_worker = 0;  // Of those with a reserved CPU.
+    double last_worker = 0;      // Of those with a reserved CPU.
     bool benefits_from_polling = false;
     // The other threads would then spend more CPUs on refusals, so busy workers keep theirs.
     bool is_shedding_load = false;

@@ -134,7 +134,8 @@ void Connection::update_events() {
 }
 
 TimePoint Connection::get_deadline() const {
-  return close_deadline_.value_or(std::min({write_deadline_, session_.get_idle_deadline(), is_input_deferred_ ? next_read_at_ : TimePoint::max()}));
+  return close_deadline_.value_or(std::min({write_deadline_, session_.get_idle_deadline(),
+                                            is_input_deferred_ ? next_read_at_ : TimePoint::max()}));
 }
 
 void Connection::set_timer(TimePoint expiry) {

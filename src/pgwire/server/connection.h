@@ -62,7 +62,8 @@ class Connection {
   TimePoint timer_expiry_ = TimePoint::max();
   TimePoint write_deadline_ = TimePoint::max();
   TimePoint next_read_at_;  // In the future only just after a refused write.
-  bool is_input_deferred_ = false;  // The timer reads at `next_read_at_`, and the poller does not watch for input.
+  bool is_input_deferred_ =
+      false;  // The timer reads at `next_read_at_`, and the poller does not watch for input.
   std::optional<TimePoint> close_deadline_;  // Set once everything has been sent.
   bool is_update_scheduled_ = false;
   bool is_waiting_for_writability_ = false;
