@@ -105,4 +105,7 @@ class RecordState final : public storage::RecordReader {
   absl::flat_hash_map<std::string, Sequence> sequences_;
 };
 
+// See request_retention.h.
+int64_t read_request_horizon_ms(const storage::RecordReader& records);
+
 }  // namespace quorate::execution

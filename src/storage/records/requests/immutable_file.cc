@@ -68,8 +68,8 @@ ImmutableFile::~ImmutableFile() {
   if (is_obsolete_) try_remove_file(file_system_, path_);
 }
 
-void ImmutableFile::verify_pages() const {
-  FileReader reader(*this, FileReader::kSequentialPageCount);
+void ImmutableFile::verify_pages(const ReadPacer& pace) const {
+  FileReader reader(*this, FileReader::kSequentialPageCount, pace);
   for (uint64_t page_index = 0; page_index < name_.page_count; ++page_index) reader.read_page(page_index);
 }
 
@@ -92,9 +92,10 @@ std::unique_ptr<File> ImmutableFile::open_file() const {
   return file_system_.open_file(path_, Caching::kDirect);
 }
 
-FileReader::FileReader(const ImmutableFile& file, size_t buffer_page_count)
+FileReader::FileReader(const ImmutableFile& file, size_t buffer_page_count, ReadPacer pace)
     : source_(file),
       file_(file.open_file()),
+      pace_(std::move(pace)),
       buffer_(std::min<uint64_t>(buffer_page_count, file.get_name().page_count) * kFilePageBytes) {}
 
 FilePayload FileReader::read_page(uint64_t page_index) {
@@ -102,6 +103,7 @@ FilePayload FileReader::read_page(uint64_t page_index) {
   if (page_index - first_page_index_ >= page_count_) {
     page_count_ = 0;
     first_page_index_ = page_index;
+    if (pace_) pace_(buffer_.size());
     if (page_index < name.page_count)
       page_count_ = file_->read_at(page_index * kFilePageBytes, buffer_) / kFilePageBytes;
     if (page_count_ == 0)
