@@ -10,6 +10,8 @@ struct CopyOptions {
   // If set, the node is stopped. It is copied with all of its log, also the commands whose commit it has not
   // heard of.
   std::filesystem::path data_directory;
+  // If set, the copy of a running node is a delta from this backup, provided that some node has one.
+  std::filesystem::path base_directory;
   size_t max_bytes_per_second = 100 * kMiB;
   bool accepts_damaged_pages = false;
   // With `data_directory`: executes the whole log, also the commands that have other effects than it records.

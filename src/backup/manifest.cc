@@ -11,8 +11,10 @@
 #include "backup/sqlite_database.h"
 #include "execution/replica.h"
 #include "node/snapshot/snapshot_protocol.h"
+#include "node/snapshot/state_delta.h"
 #include "node/upgrade/state_upgrade.h"
 #include "storage/records/record_data_file.h"
+#include "storage/records/record_database.h"
 
 namespace quorate::backup {
 namespace {
@@ -20,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kManifestName = "manifest";
+constexpr uint32_t kFirstLinkedVersion = 3;
 // Each write of this size is flushed, so that a node on the same disk never waits behind much of a copy.
 constexpr size_t kBufferBytes = 4 * kMiB;
 
@@ -53,6 +56,7 @@ BackupFile read_backup_file(const fs::path& directory, const std::string& path, 
 
 bool is_valid_file_path(const fs::path& path) {
   return (path.parent_path() == execution::kPagesDirectoryName ||
+          path.parent_path() == node::kPageDeltaDirectoryName ||
           path.parent_path() == execution::kRecordsDirectoryName) &&
          node::snapshot_protocol::is_plain_file_name(path.filename().string());
 }
@@ -77,17 +81,28 @@ void verify_pages(const fs::path& pages_directory) {
     report_step("warning: the database is inconsistent, and so is its backup: {}", *damage);
 }
 
-Manifest seal_backup(const fs::path& directory, int64_t min_time_us) {
+Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::path& base_directory) {
   FileSystem& file_system = get_posix_file_system();
-  const storage::CheckpointMetadata checkpoint = node::read_checkpoint_metadata(directory);
+  const bool is_incremental = node::is_state_delta(directory);
+  const fs::path pages_name = is_incremental ? node::kPageDeltaDirectoryName : execution::kPagesDirectoryName;
+  const storage::CheckpointMetadata checkpoint =
+      storage::read_manifest(file_system, directory / pages_name).value().metadata;
   Manifest manifest{.position = checkpoint.position,
                     .time_us = std::max(get_wall_time_us(), min_time_us),
                     .semantics = checkpoint.semantics};
   if (const auto record = node::find_membership_record(checkpoint)) manifest.cluster_id = record->cluster_id;
 
   report_step("verifying the backup");
-  verify_pages(directory / execution::kPagesDirectoryName);
-  for (const fs::path subdirectory : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
+  manifest.link = {checkpoint, storage::read_closed_store(directory / execution::kRecordsDirectoryName)
+                                   .manifest.legacy_cursor.has_value()};
+  if (is_incremental) {
+    const Manifest base = read_manifest(base_directory);
+    manifest.link->base = {base.compute_hash(), base.position, fs::relative(base_directory, directory)};
+    storage::verify_page_delta(file_system, directory / pages_name);
+  } else {
+    verify_pages(directory / pages_name);
+  }
+  for (const fs::path& subdirectory : {pages_name, fs::path(execution::kRecordsDirectoryName)}) {
     for (const std::string& name : file_system.list_directory(directory / subdirectory)) {
       if (storage::is_record_data_file(name))
         storage::verify_record_data_file(directory / subdirectory / name);
@@ -107,10 +122,16 @@ uint64_t Manifest::get_total_bytes() const {
                                std::mem_fn(&BackupFile::size_bytes));
 }
 
-Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state) {
+uint64_t Manifest::compute_hash() const {
+  const std::string bytes = encode(*this);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state,
+                      const fs::path& base_directory) {
   OutputDirectory output(directory);
   const int64_t min_time_us = write_state(output.get_path());
-  Manifest manifest = seal_backup(output.get_path(), min_time_us);
+  Manifest manifest = seal_backup(output.get_path(), min_time_us, base_directory);
   output.remove_lock_file();
   output.keep_contents();
   return manifest;
@@ -125,8 +146,9 @@ Manifest read_manifest(const fs::path& directory) {
   if (!fs::exists(directory / kManifestName)) {
     throw StorageError(fmt::format("{} is not a complete backup: it has no manifest", directory.string()));
   }
-  auto manifest =
-      decode<Manifest>(read_input_with_semantics(directory / kManifestName, kBackupFormatVersion).contents);
+  VersionedContents stored = read_input_with_semantics(directory / kManifestName, kBackupFormatVersion);
+  if (stored.version < kFirstLinkedVersion) encode_to(stored.contents, std::optional<ChainLink>());
+  auto manifest = decode<Manifest>(stored.contents);
   for (const BackupFile& file : manifest.files) {
     if (!is_valid_file_path(file.path)) {
       throw CorruptionError(

@@ -1,7 +1,7 @@
 #include "backup/node_copy.h"
 
 #include "base/error.h"
-#include "node/snapshot/snapshot_receiver.h"
+#include "node/snapshot/state_delta.h"
 
 namespace quorate::backup {
 namespace {
@@ -57,27 +57,56 @@ class TransferMonitor {
   TimePoint last_data_at_ = Clock::now();
 };
 
+node::SnapshotClient::Options add_monitor(node::SnapshotClient::Options options, const Source& source) {
+  options.on_progress = TransferMonitor(source);
+  return options;
+}
+
 }  // namespace
 
-NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
-                   Index min_index, node::SnapshotClient::Options options, bool needs_records)
-    : source_(source), client_(cluster.make_snapshot_client(source.name, options)) {
+NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, std::filesystem::path directory,
+                   Index min_index, node::SnapshotClient::Options options)
+    : source_(source),
+      directory_(std::move(directory)),
+      min_index_(min_index),
+      session_client_(cluster.make_snapshot_client(source.name, add_monitor(options, source))),
+      client_(cluster.make_snapshot_client(source.name, std::move(options))) {
   wait_for_commit(min_index);
-  options.on_progress = TransferMonitor(source);
-  node::SnapshotClient snapshot_client = cluster.make_snapshot_client(source.name, std::move(options));
-  retry_transfer(source_.name, [&] { return snapshot_client.open_session(/*discards_session=*/true); });
+}
+
+void NodeCopy::copy_state() {
+  retry_transfer(source_.name, [&] { return session_client_.open_session(/*discards_session=*/true); });
+  run_transfer([](node::SnapshotReceiver& receiver) { receiver.receive_snapshot(); });
+  replica_.emplace(directory_, make_replay_reporter());
+}
+
+void NodeCopy::copy_pages() {
+  run_transfer([](node::SnapshotReceiver& receiver) { receiver.receive_page_store(); });
+}
+
+std::optional<Index> NodeCopy::copy_delta(const protocol::DeltaBase& base) {
+  std::optional<storage::CheckpointMetadata> result;
+  bool is_first_attempt = true;
+  run_transfer([&](node::SnapshotReceiver& receiver) {
+    const auto session =
+        session_client_.open_delta_session({.base = base, .discards_session = is_first_attempt});
+    is_first_attempt = false;
+    result = session ? std::optional(receiver.receive_delta(*session, {})) : std::nullopt;
+  });
+  if (result && storage::is_page_ancestor(base.checkpoint, *result)) return result->position.index;
+  std::filesystem::remove_all(directory_ / node::kPageDeltaDirectoryName);
+  std::filesystem::remove_all(directory_ / execution::kRecordsDirectoryName);
+  return std::nullopt;
+}
+
+void NodeCopy::run_transfer(absl::FunctionRef<void(node::SnapshotReceiver&)> transfer) {
   retry_transfer(source_.name, [&] {
     describe_source();
-    node::SnapshotReceiver receiver(snapshot_client, get_posix_file_system(), directory, min_index);
-    if (needs_records) {
-      receiver.receive_snapshot();
-    } else {
-      receiver.receive_page_store();
-    }
+    node::SnapshotReceiver receiver(session_client_, get_posix_file_system(), directory_, min_index_);
+    transfer(receiver);
     describe_source();
   });
-  snapshot_client.close_session();
-  if (needs_records) replica_.emplace(directory, make_replay_reporter());
+  session_client_.close_session();
 }
 
 void NodeCopy::roll_forward(Index index) {

@@ -3,7 +3,7 @@
 import contextlib
 import subprocess
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
 import psycopg
 import pytest
@@ -19,10 +19,12 @@ def try_query(node: Node, text: str = "SELECT body FROM notes") -> list[tuple[An
     return None
 
 
-def start_damaged_node_on_small_disk(deployment: Deployment, tmp_path: Path) -> Node:
+def start_damaged_node_on_small_disk(deployment: Deployment, tmp_path: Path,
+                                     prepare_peers: Callable[[], None] = lambda: None) -> Node:
     """Returns the last node. Its database has 32 MiB and a damaged page, and its disk has 24 MiB free.
 
     Deleting the file `padding` in its data directory frees another 32 MiB.
+    prepare_peers runs while it is stopped.
     """
     unshare = "unshare --map-root-user --mount"
     if subprocess.run(f"{unshare} mount -t tmpfs none {tmp_path}", shell=True).returncode != 0:
@@ -34,6 +36,7 @@ def start_damaged_node_on_small_disk(deployment: Deployment, tmp_path: Path) -> 
     for _ in range(32):
         node.query("INSERT INTO images VALUES (randomblob(1048576))")
     deployment.stop_node(node)
+    prepare_peers()
     flip_stored_bit(find_database_file(node), "stored note")
     source, wrapper = node.data_directory.rename(tmp_path / "source"), tmp_path / "run_on_small_disk"
     node.data_directory.mkdir()

@@ -56,7 +56,7 @@ class RequestStore {
   // Starts loading into the CPU's cache the filters that read_record will test.
   void prefetch_record(std::string_view key) const;
   // Visits every write of a value up to `max_index`, in no particular order.
-  void visit_writes(Index max_index, WriteVisitor visitor) const;
+  void visit_writes(Index max_index, WriteVisitor visitor, const ReadPacer& pace = nullptr) const;
 
   // Stores what `list_writes` passes to its argument. Lookups see it at once, and a restart after the next
   // save_manifest.
