@@ -1,7 +1,7 @@
 #pragma once
 
 #include "execution/prefetch/callback_guard.h"
-#include "execution/prefetch/prefetcher.h"
+#include "execution/replica.h"
 
 namespace quorate::execution {
 
@@ -12,9 +12,9 @@ class BatchPrefetch {
   static constexpr uint64_t kLookaheadEntryCount = 1024;
 
   // Does nothing if it has been called before.
-  void start(Prefetcher& prefetcher, const Batch& batch, const CallbackGuard& on_complete) {
+  void start(Replica& replica, const Batch& batch, const CallbackGuard& on_complete) {
     if (!std::exchange(has_started_, true))
-      ticket_ = prefetcher.prefetch_batch(batch, on_complete.make_callback());
+      ticket_ = replica.get_prefetcher().prefetch_batch(batch, replica.get_layout_id(), on_complete.make_callback());
   }
 
   // Call only for the next batch to replay. It waits for a limited time, after which its workers read too.

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <deque>
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
 
 #include "execution/prefetch/callback_guard.h"
 #include "execution/prefetch/prefetcher.h"
@@ -8,8 +10,8 @@
 
 namespace quorate::execution {
 
-// Holds a master's new tasks back while their pages load, so that no worker blocks on them. It keeps their
-// order. Thread-safe.
+// Holds a master's new tasks back while their pages load, so that no worker blocks on them. It keeps the order
+// of each connection's commands, and that of the jobs. Thread-safe.
 class LoadingQueue {
  public:
   struct Options {
@@ -24,27 +26,28 @@ class LoadingQueue {
   LoadingQueue(Prefetcher& prefetcher, Options options);
 
   void push_tasks(std::vector<Task> tasks);
-  // Calls `action` once all earlier tasks have gone to `on_loaded`.
-  void push_action(Callback<> action) { push_group({.action = std::move(action)}); }
+  // Calls `action` once the connection's earlier tasks have gone to `on_loaded`, and before its later ones do.
+  void push_action(OriginId origin, uint64_t connection_id, Callback<> action);
   // Call about every millisecond.
   void poll();
 
  private:
-  struct Group {
-    std::vector<Task> tasks;
-    PrefetchTicket ticket;
+  // A task, or else an action.
+  struct Item {
+    Task task;
+    const storage::LoadTicket* ticket = nullptr;  // Owned by `task`.
+    size_t part_index = 0;
     TimePoint deadline;
     Callback<> action;
   };
 
-  void push_group(Group group);
-  void release_groups();  // Requires `mutex_`.
+  void release_items();  // Requires `mutex_`.
 
   Prefetcher& prefetcher_;
   const Options options_;
   std::mutex mutex_;
-  std::deque<Group> groups_;
-  CallbackGuard on_complete_;
+  absl::flat_hash_map<std::pair<OriginId, uint64_t>, std::list<Item>> items_;  // By connection.
+  CallbackGuard on_progress_;
 };
 
 }  // namespace quorate::execution

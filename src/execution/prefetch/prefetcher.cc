@@ -24,14 +24,16 @@ struct Prefetcher::LoaderState {
 // Each part of the search is one command or job.
 class Prefetcher::WorkSearch final : public storage::PageSearch {
  public:
-  WorkSearch(Prefetcher& prefetcher, std::vector<SharedBytes> works, std::optional<Batch> batch)
-      : prefetcher_(prefetcher), buffers_(std::move(works)), batch_(std::move(batch)) {}
+  WorkSearch(Prefetcher& prefetcher, std::vector<SharedBytes> works, std::optional<Batch> batch = std::nullopt, storage::LayoutId layout_id = {})
+      : prefetcher_(prefetcher), buffers_(std::move(works)), batch_(std::move(batch)), layout_id_(layout_id) {}
+
+  size_t get_tracked_part_count() const override { return buffers_.size(); }
 
   void set_execution(SeekPlans::ExecutionToken execution) { execution_ = std::move(execution); }
 
   bool add_roots(std::vector<storage::SearchStep>& steps) override {
     try {
-      if (!descents_) start();
+      if (!descents_) start(steps);
       if (position_ < works_.size()) add_work(works_[position_++], steps);
     } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the execution reports it.
     }
@@ -44,7 +46,7 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
   }
 
  private:
-  void start() {
+  void start(std::vector<storage::SearchStep>& steps) {
     std::unique_ptr<LoaderState>& state = prefetcher_.loader_state_;
     if (!state) state = std::make_unique<LoaderState>(prefetcher_.pages_);
     state->plans.set_schema_version(prefetcher_.pages_.open_committed_snapshot().get_schema_version());
@@ -55,6 +57,8 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
     const DecodedPayload payload = decode_payload(*batch_);
     buffers_.push_back(payload.buffer);
     for (const Entry& entry : payload.entries) works_.push_back(entry.work);
+    if (payload.layout_id != layout_id_) return;
+    for (const storage::PageNumber number : decode_page_numbers(payload.read_pages)) steps.push_back({number});
   }
 
   void add_work(std::string_view encoded_work, std::vector<storage::SearchStep>& steps) {
@@ -80,6 +84,7 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
   Prefetcher& prefetcher_;
   std::vector<SharedBytes> buffers_;  // They back `works_`.
   const std::optional<Batch> batch_;
+  const storage::LayoutId layout_id_;  // Of this node's pages.
   SeekPlans::ExecutionToken execution_;
   std::vector<std::string_view> works_;
   size_t position_ = 0;
@@ -95,21 +100,20 @@ Prefetcher::~Prefetcher() {
 }
 
 PrefetchTicket Prefetcher::prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
-                                          std::function<void()> on_complete) {
-  return start_search(std::make_unique<WorkSearch>(*this, std::move(works), std::nullopt), priority,
-                      std::move(on_complete));
+                                          std::function<void()> on_progress) {
+  return start_search(std::make_unique<WorkSearch>(*this, std::move(works)), priority, std::move(on_progress));
 }
 
-PrefetchTicket Prefetcher::prefetch_batch(Batch batch, std::function<void()> on_complete) {
+PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id, std::function<void()> on_complete) {
   if (batch.kind != BatchKind::kCommands || batch.payload->size() > kMaxPayloadBytes) return nullptr;
-  return start_search(std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch)),
-                      storage::LoadPriority::kForeground, std::move(on_complete));
+  return start_search(std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id),
+ storage::LoadPriority::kForeground, std::move(on_complete));
 }
 
 // The ticket owns the callback, so that expires when the work has been executed.
 PrefetchTicket Prefetcher::start_search(std::unique_ptr<WorkSearch> search, storage::LoadPriority priority,
-                                        std::function<void()> on_complete) {
-  auto callback = std::make_shared<const std::function<void()>>(std::move(on_complete));
+                                        std::function<void()> on_progress) {
+  auto callback = std::make_shared<const std::function<void()>>(std::move(on_progress));
   search->set_execution(callback);
   return pages_.get_loader().start_load(std::move(search), priority, [callback] { (*callback)(); });
 }

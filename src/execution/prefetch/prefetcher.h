@@ -13,7 +13,7 @@ namespace quorate::execution {
 // Keep it until the work has been executed. It is null if nothing is loaded.
 using PrefetchTicket = std::shared_ptr<storage::LoadTicket>;
 
-// Thread-safe. The calls only queue the work for the loader's thread, which also calls `on_complete`.
+// Thread-safe. The calls only queue the work for the loader's thread, which also calls the callbacks.
 class Prefetcher {
  public:
   // `records` has the pending jobs.
@@ -24,17 +24,18 @@ class Prefetcher {
   // False while the data fits the cache. Loading ahead would then only cost time.
   bool is_useful() const { return pages_.get_loader().is_data_cold(Clock::now()); }
 
-  // Each of `works` is an encoded Work.
+  // Each of `works` is an encoded Work, and a part of the ticket.
   PrefetchTicket prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
-                                std::function<void()> on_complete);
-  PrefetchTicket prefetch_batch(Batch batch, std::function<void()> on_complete);
+                                std::function<void()> on_progress);
+  // If the batch has `layout_id`, the pages that its master has read are loaded too, all at once.
+  PrefetchTicket prefetch_batch(Batch batch, storage::LayoutId layout_id, std::function<void()> on_complete);
 
  private:
   struct LoaderState;
   class WorkSearch;
 
   PrefetchTicket start_search(std::unique_ptr<WorkSearch> search, storage::LoadPriority priority,
-                              std::function<void()> on_complete);
+                              std::function<void()> on_progress);
 
   storage::PageStore& pages_;
   const storage::RecordReader& records_;

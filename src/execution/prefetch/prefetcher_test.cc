@@ -150,14 +150,64 @@ TEST_F(PrefetcherTest, QueueKeepsTheOrderWhileLoadsNeverComplete) {
   LoadingQueue queue(
       prefetcher_,
       {.max_wait = std::chrono::milliseconds(5),
-       .on_loaded = [&](const std::vector<Task>& tasks) { numbers.push_back(tasks[0].id.number); },
+       .on_loaded = [&](const std::vector<Task>& tasks) { for (const Task& task : tasks) numbers.push_back(task.id.number); },
        .wake_workers = [] {}});
   while (!prefetcher_.is_useful()) loader.count_needed_read();
   queue.push_tasks({{.id = {{}, 1}, .work = make_shared_bytes("")}});
-  queue.push_action([&] { numbers.push_back(2); });
+  queue.push_action({}, 0, [&] { numbers.push_back(2); });
   queue.push_tasks({{.id = {{}, 3}, .work = make_shared_bytes("")}});
   while (numbers.size() < 3) queue.poll();
   EXPECT_EQ(numbers, (std::vector<uint64_t>{1, 2, 3}));
+}
+
+TEST_F(PrefetcherTest, QueueHoldsOnlyTheConnectionWhosePagesAreMissing) {
+  const auto make_work = [](int64_t id) {
+    return sql::Command{"admin", {{"DELETE FROM orders WHERE id = $1", {}, {id}}}};
+  };
+  prefetch_and_release(make_work(10));
+  evict_pages();
+  prefetch_work(make_work(20));
+  const auto make_task = [&](uint64_t number, uint64_t connection_id, int64_t id) {
+    return Task{.id = {OriginId{1}, number},
+                .connection_id = connection_id,
+                .work = make_shared_bytes(encode(Work(make_work(id))))};
+  };
+  std::vector<uint64_t> numbers;
+  std::atomic<size_t> released_count = 0;
+  LoadingQueue queue(prefetcher_, {.max_wait = kTimeout,
+                                   .on_loaded =
+                                       [&](const std::vector<Task>& tasks) {
+                                         for (const Task& task : tasks) numbers.push_back(task.id.number);
+                                         released_count = numbers.size();
+                                       },
+                                   .wake_workers = [] {}});
+  while (!prefetcher_.is_useful()) database_.store.get_loader().count_needed_read();
+  queue.push_tasks({make_task(1, 7, 55'000), make_task(2, 7, 20), make_task(3, 8, 20)});
+  while (released_count < 3) std::this_thread::yield();
+  EXPECT_EQ(numbers, (std::vector<uint64_t>{3, 1, 2}));
+}
+
+// The row's key is in the index entry, so no parameter predicts it.
+TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
+  const std::string update = "UPDATE orders SET padding = upper(padding) WHERE cents = $1";
+  storage::PageLoader& loader = database_.store.get_loader();
+  const auto count_reads_of_update = [&] {
+    const double earlier_count = count_reads("blocking");
+    EXPECT_FALSE(database_.execute({"admin", {{update, {}, {int64_t{4321}}}}}).result.error);
+    return count_reads("blocking") - earlier_count;
+  };
+  evict_pages();
+  loader.take_read_pages();
+  ASSERT_GT(count_reads_of_update(), 2);
+  const Batch batch{.first_index = Index{1},
+                    .last_index = Index{1},
+                    .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
+                                            loader.take_read_pages())};
+  for (const storage::LayoutId layout_id : {storage::kInitialLayoutId, storage::generate_layout_id()}) {
+    evict_pages();
+    ASSERT_TRUE(prefetcher_.prefetch_batch(batch, layout_id, [] {})->wait_for(kTimeout));
+    EXPECT_EQ(count_reads_of_update() == 0, layout_id == storage::kInitialLayoutId);
+  }
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ class PageSearch {
  public:
   virtual ~PageSearch() = default;
 
+  // How many of the first parts LoadTicket::is_part_complete reports on their own. Called on any thread.
+  virtual size_t get_tracked_part_count() const { return 0; }
   // Adds the first pages of the search's next part. Returns false if there is no further part.
   virtual bool add_roots(std::vector<SearchStep>& steps) = 0;
   // `page` is a recent version. It may be of another kind than expected, since it may have been reused.
@@ -41,18 +43,20 @@ class PageSearch {
 
 std::unique_ptr<PageSearch> make_list_search(std::span<const PageNumber> numbers);
 
-// Each has its own order and limits, so that none waits for the backlog of another.
-enum class LoadPriority : uint8_t { kForeground, kScan, kBackground };
+// Each has its own order and limits, so that none waits for the backlog of another. The first two are for
+// the pages of writes.
+enum class LoadPriority : uint8_t { kForeground, kJob, kScan, kBackground };
 
 // One load. While it exists, its pages count as loaded ahead. Its destruction cancels the load. Thread-safe.
 class LoadTicket {
  public:
-  LoadTicket(std::shared_ptr<std::atomic<size_t>> held_page_count, std::function<void()> on_complete)
-      : held_page_count_(std::move(held_page_count)), on_complete_(std::move(on_complete)) {}
+  LoadTicket(std::shared_ptr<std::atomic<size_t>> held_page_count, size_t part_count, std::function<void()> on_progress)
+      : held_page_count_(std::move(held_page_count)), on_progress_(std::move(on_progress)), complete_parts_(part_count) {}
   LoadTicket(const LoadTicket&) = delete;
   ~LoadTicket() { *held_page_count_ -= page_count_; }
 
   bool is_complete() const { return is_complete_; }
+  bool is_part_complete(size_t index) const { return complete_parts_[index] || is_complete_; }
   // Returns is_complete.
   bool wait_for(Duration timeout);
 
@@ -62,7 +66,8 @@ class LoadTicket {
   void complete();
 
   const std::shared_ptr<std::atomic<size_t>> held_page_count_;  // Of all tickets of its priority.
-  const std::function<void()> on_complete_;
+  const std::function<void()> on_progress_;
+  std::vector<std::atomic<bool>> complete_parts_;
   size_t page_count_ = 0;
   std::mutex mutex_;
   std::condition_variable completed_;
@@ -76,9 +81,10 @@ class PageLoader {
   PageLoader(DatabaseFile& file, PageCache& cache, SnapshotRegistry& snapshots, size_t max_held_page_count);
   ~PageLoader() { stop(); }
 
-  // Loads of one priority start in order. `on_complete` may be null, and runs on the loader's thread.
+  // Loads of one priority start in order. `on_progress` may be null. It runs on the loader's thread after the
+  // load, or some of its tracked parts, have completed.
   std::shared_ptr<LoadTicket> start_load(std::unique_ptr<PageSearch> search, LoadPriority priority,
-                                         std::function<void()> on_complete = nullptr);
+                                         std::function<void()> on_progress = nullptr);
   // No method of a search runs afterwards, and no load completes.
   void stop();
 
@@ -86,6 +92,10 @@ class PageLoader {
   bool is_data_cold(TimePoint now) const { return now < cold_until_.load(std::memory_order_relaxed); }
   // Reports a read that an execution needed.
   void count_needed_read();
+  // Reports a read for a write.
+  void record_read_page(PageNumber number);
+  // Returns the pages that have been read for writes since the last call, or the first few hundred of them.
+  std::vector<PageNumber> take_read_pages();
 
  private:
   struct Load {
@@ -94,10 +104,14 @@ class PageLoader {
     LoadPriority priority = LoadPriority::kForeground;
     size_t pending_step_count = 0;
     bool has_more_roots = true;
+    uint32_t started_part_count = 0;
+    std::vector<uint32_t> part_step_counts;  // The pending steps of each tracked part.
+    uint64_t advanced_turn = 0;              // In which a tracked part last completed.
   };
   struct Step {
     std::list<Load>::iterator load;
     SearchStep target;
+    uint32_t part_index = 0;
     uint8_t depth = 0;
   };
   struct Lane {
@@ -116,13 +130,14 @@ class PageLoader {
 
   Lane& get_lane(LoadPriority priority) { return lanes_[static_cast<size_t>(priority)]; }
   void run_loop();
-  void run_steps(LoadPriority priority);
+  bool run_steps(LoadPriority priority);
   bool add_next_roots(Lane& lane);
-  void start_step(const Step& step, std::shared_ptr<Snapshot>& snapshot);
+  void start_read(const Step& step, const std::shared_ptr<Snapshot>& snapshot);
   void finish_read(PageNumber number, bool has_succeeded);
   void descend(const Step& step, ConstPageSpan page, bool was_cached);
-  void push_steps(std::list<Load>::iterator load, uint8_t depth);
-  void finish_if_done(std::list<Load>::iterator load);
+  void push_steps(const Step& parent);
+  void finish_step(const Step& step);
+  void report_parts();
 
   DatabaseFile& file_;
   PageCache& cache_;
@@ -134,10 +149,16 @@ class PageLoader {
   std::atomic<TimePoint> cold_until_{};
 
   // Only the thread uses these, apart from Lane::held_page_count.
-  std::array<Lane, 3> lanes_;  // By priority.
+  std::array<Lane, 4> lanes_;  // By priority.
   absl::flat_hash_map<PageNumber, Read> reads_;
   std::vector<SearchStep> new_steps_;
+  std::vector<std::weak_ptr<LoadTicket>> advanced_tickets_;
+  uint64_t turn_ = 1;
   ReadQueue* queue_ = nullptr;
+
+  AdaptiveMutex read_pages_mutex_;
+  std::vector<PageNumber> read_pages_;
+  std::atomic<size_t> read_page_count_ = 0;
 
   Mailbox<Load> new_loads_;
   std::atomic<bool> is_unavailable_ = false;
