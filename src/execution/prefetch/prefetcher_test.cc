@@ -203,7 +203,7 @@ TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
                     .last_index = Index{1},
                     .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
                                             loader.take_read_pages())};
-  for (const storage::LayoutId layout_id : {storage::kInitialLayoutId, storage::generate_layout_id()}) {
+  for (const storage::LayoutId layout_id : {storage::generate_layout_id(), storage::kInitialLayoutId}) {
     evict_pages();
     ASSERT_TRUE(prefetcher_.prefetch_batch(batch, layout_id, [] {})->wait_for(kTimeout));
     EXPECT_EQ(count_reads_of_update() == 0, layout_id == storage::kInitialLayoutId);

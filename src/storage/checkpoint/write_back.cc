@@ -13,7 +13,8 @@ constexpr double kMinShare = 0.15;
 constexpr double kLowFillFraction = 0.6;
 constexpr double kHighFillFraction = 0.95;
 // A read or a log flush waits for the writes that the disk has queued, so they are few while there is time.
-constexpr size_t kPacedWriteCount = 8;
+constexpr size_t kPacedWriteCount = 4;
+constexpr size_t kUrgentWriteCount = 16;
 // One stall of the disk must not stop the write-back for several times as long.
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
 constexpr Duration kIdlePause = std::chrono::hours(1);
@@ -68,7 +69,7 @@ Duration WriteBack::run_step() {
   const double share = is_hurried_ ? 1 : get_write_back_share(get_fill_fraction());
   const TimePoint started_at = Clock::now();
   const std::optional<size_t> byte_count =
-      file_.write_back_pages(share < 1 ? kPacedWriteCount : File::kMaxBatchWriteCount);
+      file_.write_back_pages(is_hurried_ ? File::kMaxBatchWriteCount : share < 1 ? kPacedWriteCount : kUrgentWriteCount);
   journal_gauge.Set(static_cast<double>(file_.get_journal_page_count() * kPageBytes));
   if (!byte_count) return kIdlePause;
   written_count.Increment(static_cast<double>(*byte_count) / kPageBytes);
