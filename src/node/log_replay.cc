@@ -30,7 +30,7 @@ LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDir
     if (log.get_end() == LogPosition()) directory.record_empty_log();
     log.reset(checkpoint.position);
   }
-  fed_index_ = state_.commit_index = checkpoint.position.index;
+  start_index_ = fed_index_ = state_.commit_index = checkpoint.position.index;
   state_.log = {log.get_start(), log.get_term_starts(), log.get_end()};
   if (!checkpoint.membership.empty())
     state_.membership_batches.push_back(decode<Batch>(checkpoint.membership));

@@ -20,6 +20,7 @@ class LogReplay {
   // all, or refuses one. Throws ConfigError if changed libraries cause that, and the node has no peer.
   bool feed_batches();
 
+  Index get_start_index() const { return start_index_; }
   // Without the durable state. Complete once feed_batches has returned true.
   const consensus::InitialState& get_initial_state() const { return state_; }
 
@@ -29,6 +30,7 @@ class LogReplay {
   storage::Log& log_;
   execution::Engine& engine_;
   const std::filesystem::path state_directory_;
+  Index start_index_;
   Index fed_index_;
   consensus::InitialState state_;
 };

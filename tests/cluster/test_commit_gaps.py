@@ -16,6 +16,13 @@ from support.waiting import wait_until
 
 RETRYABLE_SQLSTATES = ("53000", "57P03", "40003")
 INSERT_RECEIPT = "INSERT INTO receipts VALUES (1) WITH (request_id = '{request_id}')"
+CREATE_FAILING_PROCEDURE = "CREATE PROCEDURE reject(image BYTEA) AS $$ SELECT fail('rejected') $$"
+
+
+def make_update_with_failing_job(argument_bytes):
+    """Returns a statement for run_clients. Unlike a recorded result, its failed job stays in RocksDB."""
+    return (f"UPDATE counters SET value = value + 1 RETURNING enqueue('reject', randomblob({argument_bytes}))"
+            " WITH (request_id = '{request_id}')")
 
 
 def make_update(result_bytes):
@@ -111,8 +118,9 @@ def test_writes_go_on_while_a_compaction_is_suspended(start_cluster):
     cluster = start_cluster("--layout", "1", "--memory-limit", "512MiB")
     node = cluster.wait_for_master()
     node.query("CREATE TABLE counters AS SELECT 0 AS value")
+    node.query(CREATE_FAILING_PROCEDURE)
     with (suspend_thread_at_file_creation(cluster.get_process_id(node), "rocksdb:low") as compaction_stop,
-          run_clients(node, make_update(result_bytes=250_000), client_count=8) as writes):
+          run_clients(node, make_update_with_failing_job(250_000), client_count=8) as writes):
         wait_until(compaction_stop.is_set, "a compaction is suspended")
         for _ in range(12):  # 300 MB, several times the record store's memory.
             wait_for_completions(writes, 100)
@@ -126,10 +134,8 @@ def test_writes_go_on_while_compactions_lack_cpu_time(deploy):
     deployment.start_nodes()
     [node] = deployment.nodes
     node.query("CREATE TABLE counters AS SELECT 0 AS value")
-    node.query("CREATE PROCEDURE reject(image BYTEA) AS $$ SELECT fail('rejected') $$")
-    # Failed jobs stay in RocksDB. Compactions do not rewrite larger values.
-    update = ("UPDATE counters SET value = value + 1 RETURNING enqueue('reject', randomblob(30000))"
-              " WITH (request_id = '{request_id}')")
+    node.query(CREATE_FAILING_PROCEDURE)
+    update = make_update_with_failing_job(30_000)  # Compactions do not rewrite larger values.
     with (starve_thread(deployment.get_process_id(node), "rocksdb:low"),
           run_clients(node, update, client_count=8) as writes):
         # By default RocksDB stops writes at 36.

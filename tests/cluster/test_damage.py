@@ -231,6 +231,39 @@ def test_damaged_record_block_fails_only_its_request_ids_also_after_a_merge(depl
     check_no_restart(deployment)
 
 
+def test_damaged_table_block_fails_only_its_jobs_also_after_a_compaction(deploy):
+    deployment = create_stopped_deployment(
+        deploy, SINGLE_NODE, "CREATE PROCEDURE reject(image BYTEA) AS $$ SELECT fail('rejected') $$")
+    (node,) = deployment.nodes
+
+    def run_failing_jobs():
+        deployment.start_nodes()
+        rows = node.query(f"SELECT enqueue('reject', randomblob(200)) FROM ({make_series(1000)}) AS numbers")
+        wait_until(lambda: node.get_status()["pending_job_count"] == 0, "the jobs have failed")
+        return [job_id for (job_id,) in rows]
+
+    job_ids = run_failing_jobs()
+    node.query("SELECT retry_job(%s)", job_ids[0])  # Every later table overlaps this one.
+    deployment.stop_node(node)
+    path = max(node.data_directory.glob("state/records/*.sst"), key=lambda path: path.stat().st_size)
+    table = bytearray(path.read_bytes())
+    table[len(table) // 3] ^= 1
+    path.write_bytes(table)
+    for _ in range(4):  # Each stop flushes a table, and two tables start a compaction.
+        run_failing_jobs()
+        node.query("SELECT retry_job(%s)", job_ids[0])
+        deployment.stop_node(node)
+    deployment.start_nodes()
+    wait_until(lambda: "compaction error" in node.read_log().lower(), "a compaction meets the damage")
+    with node.connect() as client:
+        send_commands(client, [f"SELECT job_state({job_id})" for job_id in job_ids[1:]])
+        outcomes = {outcome.sqlstate or outcome.first_value
+                    for outcome in receive_outcomes(client, len(job_ids) - 1)}
+    assert outcomes == {b"failed", "XX001"}
+    assert run_delete_job(node) == "committed"
+    check_no_restart(deployment)
+
+
 def test_damaged_crash_history_costs_no_data(deploy):
     deployment = create_stopped_deployment(deploy, SINGLE_NODE)
     (node,) = deployment.nodes

@@ -2,10 +2,9 @@
 
 import time
 import uuid
-from pathlib import Path
 
 from support.disk_faults import DiskFaults
-from support.processes import find_thread_ids, suspend_thread
+from support.processes import suspend_thread
 from support.sql import ENDLESS_QUERY, make_series
 from support.waiting import TIMEOUT_SCALE, wait_until
 
@@ -25,13 +24,6 @@ def test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue(start_cluster):
         assert client.execute("SELECT count(*) FROM quorate_jobs").fetchall() == [(job_count,)]
 
 
-def count_merge_sleeps(process_id):
-    """A thread in a hung read of DiskFaults sleeps 500 times a second."""
-    return sum(int(Path(f"/proc/{process_id}/task/{thread_id}/status").read_text()
-                   .split("\nvoluntary_ctxt_switches:")[1].split()[0])
-               for thread_id in find_thread_ids(process_id, "request_merge"))
-
-
 def test_hung_merge_delays_neither_writes_nor_a_stop(deploy, tmp_path):
     deployment = deploy("a1")
     deployment.set_keys(memory_limit="256MiB", request_id_retention="1h")
@@ -46,12 +38,37 @@ def test_hung_merge_delays_neither_writes_nor_a_stop(deploy, tmp_path):
         node.query("UPDATE counters SET value = value + 1 RETURNING randomblob(500000)"
                    f" WITH (request_id = '{request_id}')")
 
-    with faults.hang_calls("read", "*.ids"):
+    with faults.hang_calls("read", "*.ids", thread_name="request_merge"):
         for _ in range(60):  # Twice the record store's memory.
             record_large_result()
-        wait_until(lambda: count_merge_sleeps(deployment.get_process_id(node)) > 2000, "a merge hangs")
+        wait_until(lambda: faults.has_injected("read"), "a merge hangs")
         for _ in range(60):
             record_large_result()
         assert node.query("SELECT value FROM counters") == [(120,)]
+        deployment.stop_node(node, timeout_s=60 * TIMEOUT_SCALE)
+    assert "must replay" not in node.read_log()
+
+
+def test_hung_compaction_delays_neither_writes_nor_a_stop(deploy, tmp_path):
+    deployment = deploy("a1")
+    deployment.set_keys(memory_limit="256MiB")
+    [node] = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    deployment.start_node(node, env=faults.environment)
+    deployment.run_command("status", "--wait-seconds", 60)
+    node.query("CREATE PROCEDURE reject(image BYTEA) AS $$ SELECT fail('rejected') $$")
+    job_ids = []
+
+    def record_large_job():
+        """Failed jobs stay in RocksDB."""
+        job_ids.append(node.query("SELECT enqueue('reject', randomblob(500000))")[0][0])
+        return faults.has_injected("flush")
+
+    with faults.hang_calls("flush", "*.sst", thread_name="rocksdb:low"):
+        wait_until(record_large_job, "a compaction hangs")
+        for _ in range(60):  # Twice the record store's memory.
+            record_large_job()
+        wait_until(lambda: node.get_status()["pending_job_count"] == 0, "the jobs have failed")
+        assert {node.query("SELECT job_state(%s)", job_id)[0][0] for job_id in job_ids} == {"failed"}
         deployment.stop_node(node, timeout_s=60 * TIMEOUT_SCALE)
     assert "must replay" not in node.read_log()

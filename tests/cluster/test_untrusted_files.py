@@ -4,10 +4,12 @@ import contextlib
 import errno
 import os
 import shutil
+import subprocess
 
 import psycopg
 import pytest
 
+from support.cluster import BINARY
 from support.database_file import PAGE_BYTES, find_database_file, flip_stored_bit
 from support.disk_faults import DiskFaults
 from support.sql import ENDLESS_QUERY, make_series
@@ -114,6 +116,36 @@ def test_record_tables_survive_the_loss_of_their_catalog(deploy, pattern):
         node.query("DELETE FROM items WITH (request_id = 'first-request')")
 
 
+def test_torn_tail_of_the_record_catalog_loses_no_record(deploy, tmp_path):
+    """The last edits of the MANIFEST add no table, so a node may start without them."""
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    ((job_id,),) = node.query("SELECT enqueue('add_item', 'job')")
+    wait_until(lambda: node.get_status()["pending_job_count"] == 0, "the job has run")
+    deployment.stop_node(node)
+    directory = node.data_directory / "state/records"
+    path = max(directory.glob("MANIFEST-*"))
+    contents = path.read_bytes()
+    shutil.copytree(node.data_directory, tmp_path / "copy")
+    refusal_count = 0
+    for lost_bytes in (1, 20, *range(100, len(contents), len(contents) // 5)):
+        shutil.rmtree(node.data_directory)
+        shutil.copytree(tmp_path / "copy", node.data_directory)
+        path.write_bytes(contents[:-lost_bytes])
+        process = deployment.start_node(node)
+        wait_until(lambda: node.is_healthy() or process.poll() is not None, "the node serves or has exited")
+        if process.poll() is not None:
+            assert process.returncode == 1
+            refusal_count += 1
+            path.write_bytes(contents)
+            deployment.start_nodes()
+        assert node.query("SELECT job_state(%s)", job_id) == [("committed",)]
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            node.query("DELETE FROM items WITH (request_id = 'first-request')")
+        deployment.stop_node(node)
+    assert refusal_count > 0
+
+
 @pytest.mark.parametrize("restart_count", [0, 2])
 def test_copy_with_pages_of_a_later_checkpoint_gives_no_wrong_rows(deploy, tmp_path, restart_count):
     deployment = start_with_schema(deploy, *THREE_NODES)
@@ -156,6 +188,31 @@ def test_unreadable_sector_is_repaired_from_a_peer(deploy, tmp_path, pattern, te
     deployment.start_node(node, env=faults.environment)
     assert query_until_available(node, "SELECT note FROM items") == [("first-note",)]
     assert os.strerror(error) in node.read_log()
+
+
+@pytest.mark.parametrize("node_names", [("a1",), THREE_NODES])
+def test_retry_whose_record_is_unreadable_never_takes_effect_twice(deploy, tmp_path, node_names):
+    deployment = start_with_schema(deploy, *node_names)
+    node = deployment.nodes[0]
+    request = "INSERT INTO items VALUES ('second-note') RETURNING note WITH (request_id = 'second-request')"
+    node.query(request)
+    stop_current_node(deployment, node)
+    faults = DiskFaults(tmp_path / "faults")
+    (path,) = node.data_directory.glob("state/records/*.ids")
+    faults.make_unreadable(path, 0)
+    deployment.start_node(node, env=faults.environment)
+    deployment.run_command("status", "--wait-seconds", 60)
+    if len(node_names) == 1:
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            node.query(request)
+    else:
+        transfer = [BINARY, "transfer-master", "--config", deployment.config_file, "--to", node.name]
+        wait_until(lambda: subprocess.run(transfer).returncode == 0, "a1 is the master")
+        assert query_until_available(node, request) == [("second-note",)]
+    assert os.strerror(errno.EIO) in node.read_log()
+    query_until_available(node, "INSERT INTO items VALUES ('third-note') WITH (request_id = 'third-request')")
+    for member in deployment.nodes:
+        assert query_until_available(member, "SELECT count(*) FROM items") == [(3,)]
 
 
 def test_node_restarts_if_the_first_flush_of_its_directory_fails(deploy, tmp_path):

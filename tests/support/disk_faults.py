@@ -5,7 +5,7 @@ import errno
 import os
 import subprocess
 from pathlib import Path
-from typing import Iterator
+from typing import ContextManager, Iterator
 
 
 class DiskFaults:
@@ -16,13 +16,13 @@ class DiskFaults:
         directory.mkdir()
         library = directory / "disk_faults.so"
         source = Path(__file__).with_suffix(".c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-luring"], check=True)
         self.environment = {
             **os.environ, "LD_PRELOAD": str(library), "QUORATE_TEST_FAULT_DIRECTORY": str(directory),
             "ASAN_OPTIONS": "verify_asan_link_order=0:" + os.environ.get("ASAN_OPTIONS", "")}
 
     def fail_next_flush(self, pattern: str) -> None:
-        (self._directory / "failed_flush").symlink_to(pattern)
+        (self._directory / "failed_flush").symlink_to(f"*:{pattern}")
 
     def make_unreadable(self, path: Path, offset: int, error: int = errno.EIO) -> None:
         """Reads that cover offset fail with error."""
@@ -30,10 +30,24 @@ class DiskFaults:
         os.link(path, self._directory / f"inode_{inode_number}")  # Prevents the reuse of inode_number.
         (self._directory / f"unreadable_{inode_number}").symlink_to(f"{offset} {error}")
 
+    def hang_calls(self, operation: str, pattern: str = "*", thread_name: str = "*") -> ContextManager[None]:
+        """operation is "flush" or "read", which includes the reads of io_uring."""
+        return self._enable_fault(f"hung_{operation}", f"{thread_name}:{pattern}")
+
+    def delay_reads(self, pattern: str) -> ContextManager[None]:
+        """Each read takes 100 ms longer."""
+        return self._enable_fault("slow_read", f"*:{pattern}")
+
+    def fail_reads(self, pattern: str, thread_name: str) -> ContextManager[None]:
+        return self._enable_fault("failed_read", f"{thread_name}:{pattern}")
+
+    def has_injected(self, operation: str) -> bool:
+        """Whether a "flush" or a "read" has hung, or any fault has hit an "asynchronous_read"."""
+        return (self._directory / f"injected_{operation}").exists()
+
     @contextlib.contextmanager
-    def hang_calls(self, operation: str, pattern: str = "*") -> Iterator[None]:
-        """operation is "flush" or "read"."""
-        path = self._directory / f"hung_{operation}"
+    def _enable_fault(self, name: str, pattern: str) -> Iterator[None]:
+        path = self._directory / name
         path.symlink_to(pattern)
         try:
             yield

@@ -31,6 +31,7 @@ class PrefetcherTest : public testing::Test, public storage::RecordReader {
         ("WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 6000) "
          "INSERT INTO orders SELECT n * 10, 'r' || n % 100, n, printf('%300d', n) FROM numbers"),
         "INSERT INTO lines SELECT region, 'c' || id, padding FROM orders",
+        "CREATE TABLE fillers AS SELECT padding FROM orders",
         "CREATE INDEX orders_by_cents ON orders (cents)",
         ("CREATE PROCEDURE count_lines(region TEXT) AS $$ "
          "INSERT INTO totals SELECT :region, count(*) FROM lines WHERE region = :region $$"),
@@ -50,8 +51,12 @@ class PrefetcherTest : public testing::Test, public storage::RecordReader {
 
   void evict_pages() {
     storage::test::run_checkpoint(database_.store);
-    database_.store.withhold_memory(sql::TestDatabase::kCacheBytes);
-    database_.store.withhold_memory(0);
+    // The cache keeps its last 128 pages, which the second round makes those of `fillers`.
+    for (int round = 0; round < 2; ++round) {
+      database_.run("SELECT count(padding) FROM fillers");
+      database_.store.withhold_memory(sql::TestDatabase::kCacheBytes);
+      database_.store.withhold_memory(0);
+    }
     database_.run("SELECT count(*) FROM sqlite_schema");
     database_.run("CALL count_lines('none' || random())");
   }

@@ -36,6 +36,8 @@ constexpr uint64_t kColdReadCount = 32;
 constexpr Duration kCountPeriod = milliseconds(250);
 constexpr Duration kColdDuration = milliseconds(1000);
 
+constexpr Duration kReadDurationLifetime = milliseconds(200);
+
 bool is_for_writes(LoadPriority priority) {
   return priority == LoadPriority::kForeground || priority == LoadPriority::kJob;
 }
@@ -98,6 +100,15 @@ void PageLoader::count_needed_read() {
   if (needed_read_count_.fetch_add(1, std::memory_order_relaxed) % kColdReadCount != 0) return;
   const TimePoint now = Clock::now();
   if (now - counted_at_.exchange(now) < kCountPeriod && !is_unavailable_) cold_until_ = now + kColdDuration;
+}
+
+void PageLoader::record_read_duration(TimePoint started_at, TimePoint finished_at) {
+  last_read_duration_.store(finished_at - started_at, std::memory_order_relaxed);
+  last_read_finished_at_.store(finished_at, std::memory_order_relaxed);
+}
+
+Duration PageLoader::get_recent_read_duration(TimePoint now) const {
+  return now - last_read_finished_at_.load() < kReadDurationLifetime ? last_read_duration_.load() : Duration();
 }
 
 void PageLoader::record_read_page(PageNumber number) {
@@ -212,6 +223,7 @@ void PageLoader::start_read(const Step& step, const std::shared_ptr<Snapshot>& s
   if (!is_new) return;
   read.page = {number, allocate_page_buffer()};
   read.snapshot = snapshot;
+  read.started_at = Clock::now();
   queue_->add_read(get_page_offset(number), *read.page.contents, number);
   if (is_for_writes(step.load->priority)) {
     count_needed_read();
@@ -233,6 +245,7 @@ void PageLoader::finish_read(PageNumber number, bool has_succeeded) {
   Read& read = node.mapped();
   --get_lane(read.steps.front().load->priority).read_count;
   read_count.Increment();
+  record_read_duration(read.started_at, Clock::now());
   if (has_succeeded && file_.is_page_intact(number, *read.page.contents)) {
     for (const Step& step : read.steps) descend(step, *read.page.contents, /*was_cached=*/false);
     cache_.add_loaded_page(std::move(read.page), [&] { return !read.snapshot->is_spilled(); });

@@ -92,6 +92,9 @@ class PageLoader {
   bool is_data_cold(TimePoint now) const { return now < cold_until_.load(std::memory_order_relaxed); }
   // Reports a read that an execution needed.
   void count_needed_read();
+  void record_read_duration(TimePoint started_at, TimePoint finished_at);
+  // How long the last read has taken, or zero if that was some time ago.
+  Duration get_recent_read_duration(TimePoint now) const;
   // Reports a read for a write.
   void record_read_page(PageNumber number);
   // Returns the pages that have been read for writes since the last call, or the first few hundred of them.
@@ -126,6 +129,7 @@ class PageLoader {
     // Opened before the cache was searched. It keeps a checkpoint from replacing the page unnoticed.
     std::shared_ptr<Snapshot> snapshot;
     absl::InlinedVector<Step, 1> steps;
+    TimePoint started_at;
   };
 
   Lane& get_lane(LoadPriority priority) { return lanes_[static_cast<size_t>(priority)]; }
@@ -147,6 +151,8 @@ class PageLoader {
   std::atomic<uint64_t> needed_read_count_ = 0;
   std::atomic<TimePoint> counted_at_{};
   std::atomic<TimePoint> cold_until_{};
+  std::atomic<Duration> last_read_duration_{};
+  std::atomic<TimePoint> last_read_finished_at_{};
 
   // Only the thread uses these, apart from Lane::held_page_count.
   std::array<Lane, 4> lanes_;  // By priority.
