@@ -12,48 +12,93 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using node::snapshot_protocol::DeltaBase;
+
 constexpr Duration kSourceBarrierTimeout = std::chrono::seconds(30);
+
+class UnconfirmedSourceError : public node::TransferError {
+ public:
+  using TransferError::TransferError;
+};
+
+// Returns nullopt if `base` is set, and the node has no delta from it.
+std::optional<CopyResult> copy_source(ClusterClient& cluster, const Source& source, const fs::path& directory,
+                                      Index min_index, const node::SnapshotClient::Options& options,
+                                      const std::optional<DeltaBase>& base) {
+  report_step("copying node {}", source.name);
+  // A commit index alone would not show that the node has the master's history.
+  if (!cluster.find_read_index({source}, kSourceBarrierTimeout)) {
+    throw UnconfirmedSourceError(
+        fmt::format("node {} cannot confirm that it has the cluster's commits: it is behind, cut off or of "
+                    "another history",
+                    source.name));
+  }
+  NodeCopy copy(cluster, source, directory, min_index, options);
+  std::optional<Index> index;
+  try {
+    if (base) {
+      index = copy.copy_delta(*base);
+    } else {
+      copy.copy_state();
+      copy.roll_forward(copy.get_replica().get_first_consistent_index());
+      index = copy.get_replica().get_position().index;
+    }
+  } catch (const node::DamagedSourceError&) {
+    if (!options.accepts_damaged_pages) throw;
+    report_step("warning: node {} has damaged records; copying only its pages", source.name);
+    copy.copy_pages();
+    index = node::read_checkpoint_metadata(directory).position.index;
+  }
+  if (!index) return std::nullopt;
+  return CopyResult{.commit_index = *index, .cluster_time_us = copy.read_cluster_time_us()};
+}
+
+// Returns nullopt for a backup of an earlier release, whose pages no node has.
+std::optional<DeltaBase> read_delta_base(const fs::path& base_directory) {
+  const std::optional<ChainLink> link = read_manifest(base_directory).link;
+  if (!link) return std::nullopt;
+  return DeltaBase{.checkpoint = link->checkpoint, .needs_all_records = link->has_legacy_requests};
+}
 
 CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& options,
                              const fs::path& directory) {
+  const std::optional<DeltaBase> delta_base =
+      options.base_directory.empty() ? std::nullopt : read_delta_base(options.base_directory);
   const std::string& node_name = options.node_name;
   ClusterClient cluster(config);
   std::vector<Source> sources =
       node_name.empty() ? cluster.find_sources() : cluster.find_sources({config.get_node(node_name).name});
   const Index min_index = cluster.get_read_index(sources);
   if (!node_name.empty()) sources = {choose_source(sources, node_name)};
-  for (auto source = sources.begin();; ++source) {
-    const bool is_last = source + 1 == sources.end();
-    report_step("copying node {}", source->name);
-    // A commit index alone would not show that the node has the master's history.
-    if (!cluster.find_read_index({*source}, kSourceBarrierTimeout)) {
-      const std::string message = fmt::format(
-          "node {} cannot confirm that it has the cluster's commits: it is behind, cut off or of another "
-          "history",
-          source->name);
-      if (is_last) throw node::TransferError(message);
-      report_step("warning: {}", message);
-      continue;
-    }
-    const bool accepts_damage = options.accepts_damaged_pages && is_last;
-    const node::SnapshotClient::Options client_options{.max_bytes_per_second = options.max_bytes_per_second,
-                                                       .accepts_damaged_pages = accepts_damage};
-    try {
-      NodeCopy copy(cluster, *source, directory, min_index, client_options);
-      copy.roll_forward(copy.get_replica().get_first_consistent_index());
-      return {.commit_index = copy.get_replica().get_position().index,
-              .cluster_time_us = copy.read_cluster_time_us()};
-    } catch (const node::DamagedSourceError& error) {
-      if (accepts_damage) {
-        report_step("warning: node {} has damaged records; copying only its pages", source->name);
-        NodeCopy copy(cluster, *source, directory, min_index, client_options, /*needs_records=*/false);
-        return {.commit_index = node::read_checkpoint_metadata(directory).position.index,
-                .cluster_time_us = copy.read_cluster_time_us()};
+
+  const auto copy_first_source = [&](const std::optional<DeltaBase>& base) -> std::optional<CopyResult> {
+    for (const Source& source : sources) {
+      const bool is_last = !base && &source == &sources.back();
+      try {
+        if (auto result = copy_source(cluster, source, directory, min_index,
+                                      {.max_bytes_per_second = options.max_bytes_per_second,
+                                       .accepts_damaged_pages = options.accepts_damaged_pages && is_last},
+                                      base))
+          return result;
+      } catch (const UnconfirmedSourceError& error) {
+        if (is_last) throw;
+        report_step("warning: {}", error.what());
+      } catch (const node::DamagedSourceError& error) {
+        if (is_last) throw;
+        report_step("warning: cannot copy node {}: {}", source.name, error.what());
       }
-      if (is_last) throw;
-      report_step("warning: cannot copy node {}: {}", source->name, error.what());
     }
+    return std::nullopt;
+  };
+  if (std::optional<CopyResult> result = delta_base ? copy_first_source(delta_base) : std::nullopt)
+    return std::move(*result);
+  if (!options.base_directory.empty()) {
+    report_step(
+        "warning: no node has the changes since {}, as after an upgrade or in another cluster; writing a "
+        "full backup",
+        options.base_directory.string());
   }
+  return copy_first_source(std::nullopt).value();
 }
 
 CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& options,
@@ -111,15 +156,19 @@ CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options, co
 BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& options,
                           const fs::path& output_directory) {
   BackupResult result;
-  result.manifest = write_backup(output_directory, [&](const fs::path& directory) {
-    CopyResult copy = copy_node(config, options, directory);
-    result.losses = std::move(copy.losses);
-    if (result.losses.empty() || options.is_salvage) return copy.cluster_time_us;
-    throw StorageError(fmt::format(
-        "the backup may lack acknowledged writes: {}. Copy another node, or add --salvage to keep all that "
-        "this one has",
-        fmt::join(result.losses, "; ")));
-  });
+  result.manifest = write_backup(
+      output_directory,
+      [&](const fs::path& directory) {
+        CopyResult copy = copy_node(config, options, directory);
+        result.losses = std::move(copy.losses);
+        if (result.losses.empty() || options.is_salvage) return copy.cluster_time_us;
+        throw StorageError(
+            fmt::format("the backup may lack acknowledged writes: {}. Copy another node, or add --salvage to "
+                        "keep all that "
+                        "this one has",
+                        fmt::join(result.losses, "; ")));
+      },
+      options.base_directory);
   return result;
 }
 

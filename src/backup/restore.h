@@ -7,6 +7,7 @@ namespace quorate::backup {
 
 struct RestoreOptions {
   std::filesystem::path backup_directory;
+  std::vector<std::filesystem::path> base_directories;  // See BackupChain.
   std::string node_name;
   std::filesystem::path data_directory;  // Must be missing or empty. After an exception it is so again.
   // If set, its log is replayed: to its end, or to one of the targets.

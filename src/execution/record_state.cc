@@ -127,7 +127,11 @@ std::vector<sql::PendingJobHeader> RecordState::apply_through(Index index) {
 }
 
 int64_t RecordState::read_stored_request_horizon_ms() const {
-  return decode_counter(store_.read_record(kRequestHorizonKey));
+  return read_request_horizon_ms(store_);
+}
+
+int64_t read_request_horizon_ms(const storage::RecordReader& records) {
+  return decode_counter(records.read_record(kRequestHorizonKey));
 }
 
 void RecordState::add_counter_writes(RecordChanges& changes) {

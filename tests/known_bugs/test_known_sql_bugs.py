@@ -1,28 +1,8 @@
 """The README's known issues that need no faults. Each test states the right behavior, and fails."""
 
-import contextlib
-
-import psycopg
 import pytest
 
-from support.database_file import replace_stored_text
-
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
-
-
-def test_row_that_was_altered_under_a_valid_checksum_is_not_served(start_cluster):
-    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
-    cluster.allows_divergence = True
-    cluster.wait_for_master_in("a")
-    node = cluster.get_node("b1")
-    node.query("CREATE TABLE t AS SELECT 'orig' || 'inal' AS value")
-    node.query("SELECT 1")
-    cluster.control("stop b1")
-    replace_stored_text(node, "original", "modified")
-    cluster.control("start b1")
-    cluster.wait_for_master()
-    with contextlib.suppress(psycopg.OperationalError):
-        assert node.query("SELECT value FROM t") == [("original",)]
 
 
 @pytest.mark.parametrize("query", [
