@@ -111,7 +111,8 @@ def test_unreadable_sector_that_is_loaded_ahead_is_repaired(deploy, tmp_path, fa
 def test_writes_go_on_while_all_reads_of_one_node_hang(deploy, tmp_path, faulty_index):
     cluster = ColdCluster(deploy, tmp_path, THREE_NODES, faulty_index)
     with contextlib.ExitStack() as stack:
-        cluster.inject_fault(stack, lambda: cluster.faults.hang_calls("read", DATABASE_FILE), cluster.nodes[1])
+        cluster.inject_fault(stack, lambda: cluster.faults.hang_calls("read", DATABASE_FILE),
+                             cluster.nodes[1])
         cluster.update_cold_rows(cluster.nodes[1], 200)
         wait_until(lambda: not cluster.node.is_healthy(), "the node reports that it cannot serve")
     cluster.check_replicas()

@@ -95,7 +95,7 @@ def measure_shape(nodes: list[Node], run_once: Callable[[Connection, int], None]
         earlier_counts = read_counts()
         run_count = sum(executor.map(run_client, [time.monotonic() + seconds] * CLIENT_COUNT))
     shares = [(count - earlier) / run_count for count, earlier in zip(read_counts(), earlier_counts)]
-    print(f"{run_once.__name__:<28}{run_count / seconds:>9.0f}" + "".join(f"{share:>9.2f}" for share in shares))
+    print(f"{run_once.__name__:<28}{run_count / seconds:>9.0f}", *(f"{share:>8.2f}" for share in shares))
 
 
 def main() -> None:

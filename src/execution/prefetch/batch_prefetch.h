@@ -14,7 +14,8 @@ class BatchPrefetch {
   // Does nothing if it has been called before.
   void start(Replica& replica, const Batch& batch, const CallbackGuard& on_complete) {
     if (!std::exchange(has_started_, true))
-      ticket_ = replica.get_prefetcher().prefetch_batch(batch, replica.get_layout_id(), on_complete.make_callback());
+      ticket_ = replica.get_prefetcher().prefetch_batch(batch, replica.get_layout_id(),
+                                                        on_complete.make_callback());
   }
 
   // Call only for the next batch to replay. It waits for a limited time, after which its workers read too.

@@ -22,7 +22,7 @@ void LoadingQueue::push_tasks(std::vector<Task> tasks) {
     return options_.on_loaded(std::move(tasks));
   }
   const TimePoint deadline = Clock::now() + options_.max_wait;
-  for (size_t part_index = 0; Task& task : tasks) {
+  for (size_t part_index = 0; Task & task : tasks) {
     task.prefetch_ticket = ticket;
     std::list<Item>& items = items_[{task.id.origin, task.is_job() ? 0 : task.connection_id}];
     items.push_back({std::move(task), ticket.get(), part_index++, deadline});

@@ -10,8 +10,8 @@
 
 namespace quorate::execution {
 
-// Holds a master's new tasks back while their pages load, so that no worker blocks on them. It keeps the order
-// of each connection's commands, and that of the jobs. Thread-safe.
+// Holds a master's new tasks back while their pages load, so that no worker blocks on them. It keeps the
+// order of each connection's commands, and that of the jobs. Thread-safe.
 class LoadingQueue {
  public:
   struct Options {
@@ -26,7 +26,8 @@ class LoadingQueue {
   LoadingQueue(Prefetcher& prefetcher, Options options);
 
   void push_tasks(std::vector<Task> tasks);
-  // Calls `action` once the connection's earlier tasks have gone to `on_loaded`, and before its later ones do.
+  // Calls `action` once the connection's earlier tasks have gone to `on_loaded`, and before its later ones
+  // do.
   void push_action(OriginId origin, uint64_t connection_id, Callback<> action);
   // Call about every millisecond.
   void poll();

@@ -24,8 +24,12 @@ struct Prefetcher::LoaderState {
 // Each part of the search is one command or job.
 class Prefetcher::WorkSearch final : public storage::PageSearch {
  public:
-  WorkSearch(Prefetcher& prefetcher, std::vector<SharedBytes> works, std::optional<Batch> batch = std::nullopt, storage::LayoutId layout_id = {})
-      : prefetcher_(prefetcher), buffers_(std::move(works)), batch_(std::move(batch)), layout_id_(layout_id) {}
+  WorkSearch(Prefetcher& prefetcher, std::vector<SharedBytes> works,
+             std::optional<Batch> batch = std::nullopt, storage::LayoutId layout_id = {})
+      : prefetcher_(prefetcher),
+        buffers_(std::move(works)),
+        batch_(std::move(batch)),
+        layout_id_(layout_id) {}
 
   size_t get_tracked_part_count() const override { return buffers_.size(); }
 
@@ -58,7 +62,8 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
     buffers_.push_back(payload.buffer);
     for (const Entry& entry : payload.entries) works_.push_back(entry.work);
     if (payload.layout_id != layout_id_) return;
-    for (const storage::PageNumber number : decode_page_numbers(payload.read_pages)) steps.push_back({number});
+    for (const storage::PageNumber number : decode_page_numbers(payload.read_pages))
+      steps.push_back({number});
   }
 
   void add_work(std::string_view encoded_work, std::vector<storage::SearchStep>& steps) {
@@ -101,13 +106,16 @@ Prefetcher::~Prefetcher() {
 
 PrefetchTicket Prefetcher::prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
                                           std::function<void()> on_progress) {
-  return start_search(std::make_unique<WorkSearch>(*this, std::move(works)), priority, std::move(on_progress));
+  return start_search(std::make_unique<WorkSearch>(*this, std::move(works)), priority,
+                      std::move(on_progress));
 }
 
-PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id, std::function<void()> on_complete) {
+PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id,
+                                          std::function<void()> on_complete) {
   if (batch.kind != BatchKind::kCommands || batch.payload->size() > kMaxPayloadBytes) return nullptr;
-  return start_search(std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id),
- storage::LoadPriority::kForeground, std::move(on_complete));
+  return start_search(
+      std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id),
+      storage::LoadPriority::kForeground, std::move(on_complete));
 }
 
 // The ticket owns the callback, so that expires when the work has been executed.

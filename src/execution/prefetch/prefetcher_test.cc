@@ -152,11 +152,12 @@ TEST_F(PrefetcherTest, QueueKeepsTheOrderWhileLoadsNeverComplete) {
   storage::PageLoader& loader = database_.store.get_loader();
   loader.stop();
   std::vector<uint64_t> numbers;
-  LoadingQueue queue(
-      prefetcher_,
-      {.max_wait = std::chrono::milliseconds(5),
-       .on_loaded = [&](const std::vector<Task>& tasks) { for (const Task& task : tasks) numbers.push_back(task.id.number); },
-       .wake_workers = [] {}});
+  LoadingQueue queue(prefetcher_, {.max_wait = std::chrono::milliseconds(5),
+                                   .on_loaded =
+                                       [&](const std::vector<Task>& tasks) {
+                                         for (const Task& task : tasks) numbers.push_back(task.id.number);
+                                       },
+                                   .wake_workers = [] {}});
   while (!prefetcher_.is_useful()) loader.count_needed_read();
   queue.push_tasks({{.id = {{}, 1}, .work = make_shared_bytes("")}});
   queue.push_action({}, 0, [&] { numbers.push_back(2); });
@@ -204,10 +205,11 @@ TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
   evict_pages();
   loader.take_read_pages();
   ASSERT_GT(count_reads_of_update(), 2);
-  const Batch batch{.first_index = Index{1},
-                    .last_index = Index{1},
-                    .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
-                                            loader.take_read_pages())};
+  const Batch batch{
+      .first_index = Index{1},
+      .last_index = Index{1},
+      .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
+                              loader.take_read_pages())};
   for (const storage::LayoutId layout_id : {storage::generate_layout_id(), storage::kInitialLayoutId}) {
     evict_pages();
     ASSERT_TRUE(prefetcher_.prefetch_batch(batch, layout_id, [] {})->wait_for(kTimeout));

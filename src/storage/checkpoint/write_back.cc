@@ -68,8 +68,9 @@ Duration WriteBack::run_step() {
       metrics::get_gauge("quorate_journal_bytes", "Checkpointed pages that wait to be written back");
   const double share = is_hurried_ ? 1 : get_write_back_share(get_fill_fraction());
   const TimePoint started_at = Clock::now();
-  const std::optional<size_t> byte_count =
-      file_.write_back_pages(is_hurried_ ? File::kMaxBatchWriteCount : share < 1 ? kPacedWriteCount : kUrgentWriteCount);
+  const std::optional<size_t> byte_count = file_.write_back_pages(is_hurried_ ? File::kMaxBatchWriteCount
+                                                                  : share < 1 ? kPacedWriteCount
+                                                                              : kUrgentWriteCount);
   journal_gauge.Set(static_cast<double>(file_.get_journal_page_count() * kPageBytes));
   if (!byte_count) return kIdlePause;
   written_count.Increment(static_cast<double>(*byte_count) / kPageBytes);

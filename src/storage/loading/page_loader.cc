@@ -83,9 +83,13 @@ std::shared_ptr<LoadTicket> PageLoader::start_load(std::unique_ptr<PageSearch> s
                                                    std::function<void()> on_progress) {
   std::call_once(thread_start_, [this] { thread_ = start_thread("page_loader", [this] { run_loop(); }); });
   const size_t part_count = search->get_tracked_part_count();
-  auto ticket = std::make_shared<LoadTicket>(get_lane(priority).held_page_count, part_count, std::move(on_progress));
-  if (new_loads_.push({.ticket = ticket, .search = std::move(search), .priority = priority,
-    .part_step_counts = std::vector<uint32_t>(part_count)})) wakeup_.notify();
+  auto ticket =
+      std::make_shared<LoadTicket>(get_lane(priority).held_page_count, part_count, std::move(on_progress));
+  if (new_loads_.push({.ticket = ticket,
+                       .search = std::move(search),
+                       .priority = priority,
+                       .part_step_counts = std::vector<uint32_t>(part_count)}))
+    wakeup_.notify();
   return ticket;
 }
 
@@ -108,11 +112,13 @@ void PageLoader::record_read_duration(TimePoint started_at, TimePoint finished_a
 }
 
 Duration PageLoader::get_recent_read_duration(TimePoint now) const {
-  return now - last_read_finished_at_.load() < kReadDurationLifetime ? last_read_duration_.load() : Duration();
+  return now - last_read_finished_at_.load() < kReadDurationLifetime ? last_read_duration_.load()
+                                                                     : Duration();
 }
 
 void PageLoader::record_read_page(PageNumber number) {
-  if (number == kHeaderPage || read_page_count_.load(std::memory_order_relaxed) >= kMaxRecordedPageCount) return;
+  if (number == kHeaderPage || read_page_count_.load(std::memory_order_relaxed) >= kMaxRecordedPageCount)
+    return;
   const std::lock_guard lock(read_pages_mutex_);
   read_pages_.push_back(number);
   read_page_count_.store(read_pages_.size(), std::memory_order_relaxed);
@@ -184,14 +190,17 @@ bool PageLoader::run_steps(LoadPriority priority) {
       cache_.find_newest_pages(numbers, pages);
       for (size_t index = 0; index < steps.size(); ++index) {
         // A lookup also keeps the page from being evicted before its use.
-        const PageVersion* version = pages[index] == nullptr ? nullptr :
-            cache_.find_guarded_version(numbers[index], Index{UINT64_MAX}, PageCache::SearchFrom::kNewest);
+        const PageVersion* version = pages[index] == nullptr
+                                         ? nullptr
+                                         : cache_.find_guarded_version(numbers[index], Index{UINT64_MAX},
+                                                                       PageCache::SearchFrom::kNewest);
         pages[index] = version == nullptr ? nullptr : get_annotated_page(version);
         if (version != nullptr) descend(steps[index], *pages[index], /*was_cached=*/true);
       }
     }
     for (size_t index = 0; const Step& step : steps) {
-      const bool is_done = pages[index++] != nullptr || step.target.number == 0 || step.load->ticket.expired();
+      const bool is_done =
+          pages[index++] != nullptr || step.target.number == 0 || step.load->ticket.expired();
       is_done ? finish_step(step) : start_read(step, snapshot);
     }
   }
@@ -262,8 +271,8 @@ void PageLoader::descend(const Step& step, ConstPageSpan page, bool was_cached) 
 void PageLoader::push_steps(const Step& parent) {
   Load& load = *parent.load;
   for (const SearchStep& target : std::views::reverse(new_steps_)) {
-    get_lane(load.priority).steps.push_back(
-        {parent.load, target, parent.part_index, static_cast<uint8_t>(parent.depth + 1)});
+    get_lane(load.priority)
+        .steps.push_back({parent.load, target, parent.part_index, static_cast<uint8_t>(parent.depth + 1)});
   }
   load.pending_step_count += new_steps_.size();
   if (parent.part_index < load.part_step_counts.size())
@@ -278,8 +287,10 @@ void PageLoader::finish_step(const Step& step) {
     get_lane(load.priority).loads.erase(step.load);
     return;
   }
-  if (step.part_index >= load.part_step_counts.size() || --load.part_step_counts[step.part_index] != 0) return;
-  if (const std::shared_ptr<LoadTicket> ticket = load.ticket.lock()) ticket->complete_parts_[step.part_index] = true;
+  if (step.part_index >= load.part_step_counts.size() || --load.part_step_counts[step.part_index] != 0)
+    return;
+  if (const std::shared_ptr<LoadTicket> ticket = load.ticket.lock())
+    ticket->complete_parts_[step.part_index] = true;
   if (std::exchange(load.advanced_turn, turn_) != turn_) advanced_tickets_.push_back(load.ticket);
 }
 

@@ -50,8 +50,11 @@ enum class LoadPriority : uint8_t { kForeground, kJob, kScan, kBackground };
 // One load. While it exists, its pages count as loaded ahead. Its destruction cancels the load. Thread-safe.
 class LoadTicket {
  public:
-  LoadTicket(std::shared_ptr<std::atomic<size_t>> held_page_count, size_t part_count, std::function<void()> on_progress)
-      : held_page_count_(std::move(held_page_count)), on_progress_(std::move(on_progress)), complete_parts_(part_count) {}
+  LoadTicket(std::shared_ptr<std::atomic<size_t>> held_page_count, size_t part_count,
+             std::function<void()> on_progress)
+      : held_page_count_(std::move(held_page_count)),
+        on_progress_(std::move(on_progress)),
+        complete_parts_(part_count) {}
   LoadTicket(const LoadTicket&) = delete;
   ~LoadTicket() { *held_page_count_ -= page_count_; }
 
