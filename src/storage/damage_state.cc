@@ -82,6 +82,11 @@ void report_differing_pages(const PageSet& pages) {
   registry.publish_change();
 }
 
+void report_bad_sector() {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().damage.has_bad_sector = true;
+}
+
 Damage get_damage() {
   const std::lock_guard lock(get_registry().mutex);
   return get_registry().damage;

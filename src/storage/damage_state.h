@@ -28,6 +28,8 @@ struct Damage {
   PageSet unrepaired_pages;  // It has, or there is none.
   PageSet differing_pages;   // They pass their checksums, but most replicas have other contents.
   bool has_damaged_records = false;
+  bool has_bad_sector =
+      false;  // A page stays unreadable although it was overwritten, so only a new file helps.
   bool has_failed_page_read = false;
   bool has_repaired_failed_page = false;  // So what has needed it may succeed now.
 };
@@ -36,6 +38,7 @@ struct Damage {
 // records.
 void report_damage(const CorruptionError& error);
 void report_differing_pages(const PageSet& pages);
+void report_bad_sector();
 Damage get_damage();
 // Whether there is damage other than Damage::new_pages.
 bool has_damage();

@@ -297,8 +297,8 @@ def test_damage_that_no_statement_reads_is_found_and_repaired(deploy):
     (path,) = (path for path in record_node.data_directory.glob("state/records/*.ids")
                if b"first-request" in path.read_bytes())
     flip_stored_bit(path, "first-request")
-    for node in (page_node, record_node):
-        wait_until(lambda: "received a snapshot" in node.read_log(), f"{node.name} is repaired", 120)
+    for node, message in ((page_node, "repaired 1 damaged pages"), (record_node, "received a snapshot")):
+        wait_until(lambda: message in node.read_log(), f"{node.name} is repaired", 120)
     deployment.run_command("status", "--wait-seconds", 60)
     deployment.run_command("verify")
 

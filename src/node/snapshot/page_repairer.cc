@@ -26,7 +26,8 @@ PageRepairer::PageRepairer(RpcEndpoint& rpc, storage::DatabaseFile& file, PeerLi
     : rpc_(rpc), file_(file), list_peers_(std::move(list_peers)), thread_(start_thread("page_repair", [this] {
         for (TimePoint retry_time; wakeup_.wait(kRetryInterval);) {
           repair_new_pages();
-          if (!storage::has_damage() || Clock::now() < retry_time) continue;
+          if (!storage::has_damage() || Clock::now() < retry_time || storage::get_damage().has_bad_sector)
+            continue;
           retry_time = Clock::now() + kRetryInterval / 2;
           retry_unrepaired_pages();
         }
@@ -67,7 +68,8 @@ void PageRepairer::repair_pages(const PageSet& numbers) {
   std::vector<storage::AlignedPage> pages =
       fetch_pages(rpc_, RpcEndpoint::kSelf, checkpoint->metadata, list_peers_(), std::move(used_numbers));
   append_trunk_pages(checkpoint->layout, damaged_pages.list_pages(), pages);
-  file_.restore_pages(*checkpoint, pages);
+  if (!storage::find_damaged_pages(file_, file_.restore_pages(*checkpoint, pages)).is_empty())
+    storage::report_bad_sector();
 
   const PageSet unrepaired_pages = storage::find_damaged_pages(file_, damaged_pages);
   if (const size_t count = damaged_pages.get_page_count() - unrepaired_pages.get_page_count(); count > 0) {

@@ -31,6 +31,12 @@ bool can_resume_delta(const protocol::DeltaBase& session_base, const protocol::D
   return encode(session_base) == encode(base);
 }
 
+// A receiver that compares its pages may have other contents at any index.
+std::optional<Index> get_base_index(const std::optional<protocol::DeltaBase>& base) {
+  if (!base) return std::nullopt;
+  return base->fixed_checkpoint_number ? Index() : base->checkpoint.position.index;
+}
+
 // The receiver checks the history of the last chunk itself. Until then, this node's checkpoint may be the
 // older.
 bool can_use_summaries(const storage::CheckpointMetadata& own, const storage::CheckpointMetadata& base) {
@@ -41,7 +47,7 @@ bool can_use_summaries(const storage::CheckpointMetadata& own, const storage::Ch
 
 SnapshotSource::Session::Session(storage::PageStore& store, fs::path path,
                                  std::optional<protocol::DeltaBase> base)
-    : pages(store, protocol::kChunkBytes, base.has_value(), path.string() + ".spool"),
+    : pages(store, protocol::kChunkBytes, get_base_index(base), path.string() + ".spool"),
       delta_base(std::move(base)),
       export_path(std::move(path)) {}
 

@@ -32,7 +32,8 @@ std::filesystem::path get_source_path(const DataDirectory& directory) {
 
 std::optional<CheckpointMetadata> SnapshotTransfer::receive_delta() {
   storage::PageStore& pages = parts_.replica.get_pages();
-  if (parts_.replica.get_applied_index() == Index()) return std::nullopt;
+  if (parts_.replica.get_applied_index() == Index() || storage::get_damage().has_bad_sector)
+    return std::nullopt;
   protocol::OpenDelta request = make_delta_request();
   std::optional<protocol::OpenDelta::Session> session = client_.open_delta_session(request);
   if (session && session->base.compared_checkpoint_number) {

@@ -14,13 +14,13 @@ bool CopyTracker::Copy::is_finishing() const {
   return has_passed_end && Clock::now() < last_progress_time + kCopyIdleTimeout;
 }
 
-void CopyTracker::add_copy(uint64_t copy_id, bool is_delta) {
+void CopyTracker::add_copy(uint64_t copy_id, std::optional<Index> delta_base_index) {
   const std::scoped_lock lock(mutex_);
   const FileLayout& layout = checkpoint_->layout;
   boost::dynamic_bitset<>& pages = copies_[copy_id].remaining_pages;
-  copies_[copy_id].is_delta = is_delta;
-  pages.resize(layout.page_count + 1, !is_delta);
-  if (is_delta) return;
+  copies_[copy_id].delta_base_index = delta_base_index;
+  pages.resize(layout.page_count + 1, !delta_base_index);
+  if (delta_base_index) return;
   pages.reset(0);
   if (kLockBytePage <= layout.page_count) pages.reset(kLockBytePage);
   layout.free_pages.visit_ranges([&](PageRange range) { pages.reset(range.begin, range.end - range.begin); });
@@ -94,7 +94,8 @@ void CopyTracker::begin_checkpoint() {
 }
 
 void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan,
-                                 std::span<const PageNumber> written) {
+                                 std::span<const PageNumber> written,
+                                 const std::optional<ChangeSummary>& summary) {
   const std::scoped_lock lock(mutex_);
   checkpoint_ = std::move(checkpoint);
   is_file_changing_ = false;
@@ -103,9 +104,11 @@ void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointP
     copy.round_count += copy.has_passed_end ? 1 : 0;
     copy.round_page_count = 0;
     copy.remaining_pages.resize(plan.layout.page_count + 1);
-    if (copy.is_delta) {
-      for (const PageNumber number : written) {
-        if (plan.layout.is_in_use(number)) copy.remaining_pages.set(number);
+    if (copy.delta_base_index) {
+      for (size_t position = 0; position < written.size(); ++position) {
+        const bool is_in_base = summary && summary->write_indexes[position] <= *copy.delta_base_index;
+        if (!is_in_base && plan.layout.is_in_use(written[position]))
+          copy.remaining_pages.set(written[position]);
       }
       continue;
     }

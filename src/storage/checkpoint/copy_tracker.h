@@ -21,8 +21,9 @@ class CopyTracker {
 
   explicit CopyTracker(CheckpointPointer checkpoint) : checkpoint_(std::move(checkpoint)) {}
 
-  // A delta starts with no page, and never has freelist trunks.
-  void add_copy(uint64_t copy_id, bool is_delta);
+  // A delta starts with no page. It gets those that checkpoints write after `delta_base_index`, and no
+  // freelist trunk.
+  void add_copy(uint64_t copy_id, std::optional<Index> delta_base_index);
   // Ignores the pages that are not in use. If a later checkpoint uses them, it writes them.
   void add_pages(uint64_t copy_id, const PageSet& pages);
   void remove_copy(uint64_t copy_id);
@@ -39,16 +40,16 @@ class CopyTracker {
   // rate since the last one. It may never finish unless the next one waits even when memory is short.
   bool has_starving_copy(Duration duration) const;
   void begin_checkpoint();
-  // `written` has the pages of `plan` whose data has changed.
+  // `written` has the pages of `plan` whose data has changed, and `summary` has the same ones.
   void end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan,
-                      std::span<const PageNumber> written);
+                      std::span<const PageNumber> written, const std::optional<ChangeSummary>& summary);
 
   size_t get_used_bytes() const;
 
  private:
   struct Copy {
     boost::dynamic_bitset<> remaining_pages;  // By page number.
-    bool is_delta = false;
+    std::optional<Index> delta_base_index;
     PageNumber last_taken_page = 0;
     bool has_passed_end = false;
     TimePoint last_progress_time;

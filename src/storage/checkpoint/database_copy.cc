@@ -44,10 +44,11 @@ std::vector<PageTrailer> verify_pages(std::string_view pages) {
 
 }  // namespace
 
-DatabaseCopySource::DatabaseCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta)
+DatabaseCopySource::DatabaseCopySource(PageStore& store, size_t max_chunk_bytes,
+                                       std::optional<Index> delta_base_index)
     : store_(store), copy_id_(make_copy_id()), max_chunk_page_count_(max_chunk_bytes / kPageBytes) {
   QUORATE_CHECK(max_chunk_page_count_ > 0);
-  store_.copies_.add_copy(copy_id_, is_delta);
+  store_.copies_.add_copy(copy_id_, delta_base_index);
   add_pages(PageSet({{kHeaderPage, kHeaderPage + 1}}));
   store_.update_external_bytes();
 }

@@ -36,8 +36,9 @@ class DatabaseCopySource {
   // How many of the latest chunks can be read again.
   static constexpr size_t kWindowChunkCount = 1024;
 
-  // A delta starts with page 1.
-  explicit DatabaseCopySource(PageStore& store, size_t max_chunk_bytes = kMiB, bool is_delta = false);
+  // A delta starts with page 1. See CopyTracker::add_copy.
+  explicit DatabaseCopySource(PageStore& store, size_t max_chunk_bytes = kMiB,
+                              std::optional<Index> delta_base_index = std::nullopt);
   DatabaseCopySource(const DatabaseCopySource&) = delete;
   ~DatabaseCopySource();
 

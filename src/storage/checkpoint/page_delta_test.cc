@@ -100,7 +100,7 @@ TEST(PageDeltaTest, GivesTheSourcePagesDespitePowerLossDuringTheTransferAndTheIn
     receiver.write_checkpoints_through(base_index + random() % 10, random);  // It may run on.
     receiver.store.reset();
 
-    DatabaseCopySource copy(*source.store, kChunkBytes, /*is_delta=*/true);
+    DatabaseCopySource copy(*source.store, kChunkBytes, Index{base_index});
     copy.add_pages(source.store->get_file().find_pages_written_after(Index{base_index}).value());
     EXPECT_LE(copy.get_remaining_bytes(), (1 + 5 * (source_index - base_index)) * kPageBytes);
     for (bool is_complete = false; !is_complete;) {
@@ -143,6 +143,14 @@ TEST(PageDeltaTest, GivesTheSourcePagesDespitePowerLossDuringTheTransferAndTheIn
   }
 }
 
+TEST(PageDeltaTest, OmitsWhatTheSourceCheckpointsLaterThanTheBase) {
+  TestReplica source(1);
+  DatabaseCopySource copy(*source.store, kChunkBytes, Index{20});
+  source.write_checkpoint(22);
+  EXPECT_GT(copy.get_remaining_bytes(), kPageBytes);
+  EXPECT_LE(copy.get_remaining_bytes(), 11 * kPageBytes);
+}
+
 TEST(PageDeltaTest, DamagedOrUnfittingDeltaChangesNothing) {
   std::mt19937_64 random(1);
   TestReplica source(1);
@@ -153,7 +161,7 @@ TEST(PageDeltaTest, DamagedOrUnfittingDeltaChangesNothing) {
     PageDeltaBase base{receiver.store->get_checkpoint_metadata()};
     base.checkpoint.position.index = Index{20};
     receiver.store.reset();
-    DatabaseCopySource copy(*source.store, kChunkBytes, /*is_delta=*/true);
+    DatabaseCopySource copy(*source.store, kChunkBytes, Index{20});
     copy.add_pages(source.store->get_file().find_pages_written_after(Index{20}).value());
     DatabaseCopyTarget target(receiver.disk, kDeltaDirectory, copy.get_copy_id(), base);
     while (!target.is_complete())

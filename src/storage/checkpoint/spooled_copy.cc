@@ -16,9 +16,9 @@ constexpr uint64_t kMaxSpooledBytesPerFileByte = 2;
 
 }  // namespace
 
-SpooledCopySource::SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta,
-                                     fs::path spool_path)
-    : store_(store), live_(store, max_chunk_bytes, is_delta), spool_path_(std::move(spool_path)) {}
+SpooledCopySource::SpooledCopySource(PageStore& store, size_t max_chunk_bytes,
+                                     std::optional<Index> delta_base_index, fs::path spool_path)
+    : store_(store), live_(store, max_chunk_bytes, delta_base_index), spool_path_(std::move(spool_path)) {}
 
 SpooledCopySource::~SpooledCopySource() {
   std::error_code ignored;

@@ -14,7 +14,7 @@ class SpooledCopySource {
   using EndCondition = absl::FunctionRef<bool(const CheckpointMetadata&)>;
 
   // `spool_path` is created when needed, and removed by the destructor.
-  SpooledCopySource(PageStore& store, size_t max_chunk_bytes, bool is_delta,
+  SpooledCopySource(PageStore& store, size_t max_chunk_bytes, std::optional<Index> delta_base_index,
                     std::filesystem::path spool_path);
   ~SpooledCopySource();
 

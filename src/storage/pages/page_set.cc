@@ -5,6 +5,24 @@
 #include "base/codec.h"
 
 namespace quorate::storage {
+namespace {
+
+// CRoaring 0.2.66 writes past the end of an array when it converts a short run that ends its container. So
+// each container's last value leaves the bitmap meanwhile.
+void remove_run_containers(roaring_bitmap_t* bitmap) {
+  constexpr uint64_t kContainerSize = 1 << 16;
+  std::vector<uint32_t> last_values;
+  const uint32_t max_value = roaring_bitmap_maximum(bitmap);
+  for (uint64_t value = kContainerSize - 1; value <= max_value; value += kContainerSize) {
+    if (!roaring_bitmap_contains(bitmap, value)) continue;
+    roaring_bitmap_remove(bitmap, value);
+    last_values.push_back(value);
+  }
+  roaring_bitmap_remove_run_compression(bitmap);
+  for (const uint32_t value : last_values) roaring_bitmap_add(bitmap, value);
+}
+
+}  // namespace
 
 void PageSet::BitmapDeleter::operator()(roaring_bitmap_t* bitmap) const {
   roaring_bitmap_free(bitmap);
@@ -34,7 +52,7 @@ PageSet PageSet::deserialize(std::string_view bytes) {
   roaring_bitmap_t* bitmap = roaring_bitmap_portable_deserialize_safe(bytes.data(), bytes.size());
   if (bitmap == nullptr) throw DecodeError("a set of pages is malformed");
   PageSet pages(bitmap);
-  roaring_bitmap_remove_run_compression(bitmap);
+  remove_run_containers(bitmap);
   return pages;
 }
 
@@ -52,7 +70,7 @@ void PageSet::insert(PageRange range) {
 
 void PageSet::insert(const PageSet& other) {
   roaring_bitmap_or_inplace(bitmap_.get(), other.bitmap_.get());
-  roaring_bitmap_remove_run_compression(bitmap_.get());
+  roaring_bitmap_remove_run_compression(bitmap_.get());  // Only a full container can have become a run.
   page_count_ = roaring_bitmap_get_cardinality(bitmap_.get());
 }
 

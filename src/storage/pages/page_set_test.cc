@@ -58,6 +58,38 @@ TEST(PageSetTest, DenseSetMatchesOrderedSetAfterSerialization) {
   }
 }
 
+TEST(PageSetTest, RunsAtTheBoundsOfContainersSurviveSerializationAndSetOperations) {
+  constexpr PageNumber kContainerSize = 1 << 16;
+  std::mt19937 random(3);
+  const auto make_set = [&](std::vector<bool>& members) {
+    PageSet pages;
+    for (int count = 0; count < 3; ++count) {
+      const PageNumber length = 1 + random() % (random() % 4 == 0 ? 70'000 : 3000);
+      const PageNumber end = (2 + random() % 3) * kContainerSize + (random() % 2 == 0 ? 0 : random() % 2000);
+      pages.insert({end - length, end});
+      std::fill(members.begin() + end - length, members.begin() + end, true);
+    }
+    return PageSet::deserialize(pages.serialize());
+  };
+  for (int round = 0; round < 100; ++round) {
+    std::vector<bool> left(size_t{5} * kContainerSize);
+    std::vector<bool> right(left.size());
+    PageSet pages = make_set(left);
+    const bool is_union = round % 2 == 0;
+    is_union ? pages.insert(make_set(right)) : pages.erase(make_set(right));
+    std::vector<PageNumber> expected;
+    for (PageNumber number = 0; number < left.size(); ++number) {
+      if (is_union ? left[number] || right[number] : left[number] && !right[number])
+        expected.push_back(number);
+    }
+    ASSERT_EQ(pages.get_page_count(), expected.size());
+    ASSERT_EQ(PageSet::deserialize(pages.serialize()).list_pages(), expected);
+    const PageNumber first_number = random() % left.size();
+    expected.erase(expected.begin(), std::ranges::lower_bound(expected, first_number));
+    ASSERT_EQ(pages.list_pages(first_number), expected);
+  }
+}
+
 TEST(PageSetTest, ScatteredPagesTakeOneBitEach) {
   constexpr PageNumber kPageCount = 1 << 22;
   PageSet pages = PageSet::deserialize(PageSet({{0, kPageCount}}).serialize());
