@@ -24,7 +24,7 @@ from support.waiting import wait_until
 
 ROWS_PER_PAGE = ROWS_PER_MIB * PAGE_BYTES // 2**20
 RECEIVED_BYTES = "quorate_snapshot_received_bytes_total"
-TIMEOUT_S = 300
+TIMEOUT_S = 120
 
 
 class Measurements:
@@ -162,13 +162,13 @@ def run_measurements(directory: Path, options: argparse.Namespace) -> None:
         deployment.run_command("backup", "--output", measurements.last_backup, "--max-rate", "2GiB")
         print(f"full backup: {time.monotonic() - start_time:.1f} s")
         measurements.measure_page_repair()
-        measurements.measure_verification()
         for percent in (1, 4):
             measurements.measure_catch_up(percent)
-        with run_burst(deployment, options.rate, TIMEOUT_S):
+            deployment.restart_nodes_in_turn()  # After a snapshot, they would keep their logs.
+        with run_burst(deployment, options.rate, 2 * TIMEOUT_S):
             measurements.measure_page_repair()
-            measurements.measure_verification()
             measurements.measure_catch_up(1)
+            measurements.measure_verification()
         output = deployment.run_command("verify", "--in-place", "--max-rate", "2GiB")
         assert "a1, b1, c1 have identical pages" in output
 
