@@ -124,13 +124,15 @@ void play_load_sweep(Run& run) {
   }
 }
 
-// As in load-sweep, clients do not retry.
+// As in load-sweep, clients do not retry. Like a connection pool, they give up a block that finds no free
+// connection in time. The default connections fit a limit of 20,000 descriptors at 40,000 blocks a second.
 void configure_block_overload(RunOptions& options) {
-  constexpr double kConnectionSeconds = 0.4;
+  constexpr double kConnectionSeconds = 0.25;
   LoadOptions& load = options.load;
   options.schema.writes_in_blocks = true;
   load.max_rate = kOverloadFactor * options.rate;
   load.max_attempt_count = 1;
+  load.deadline = 250 * kMillisecond;
   load.write_connection_count =
       load.write_connection_count.value_or(static_cast<size_t>(options.rate * kConnectionSeconds));
   load.threads_per_site = load.threads_per_site.value_or(2);

@@ -63,22 +63,24 @@ void send_write(Pipeline& pipeline, const LoadState& state, uint32_t user_id, ui
                generate_request_id(state.request_id_nonce, receipt_id).data());
 }
 
-void send_block_step(Pipeline& pipeline, const LoadState& state, BlockStep step, uint32_t user_id,
+void send_block_step(Pipeline& pipeline, const LoadState& state, Request& request, uint32_t user_id,
                      uint64_t receipt_id) {
   const fmt::format_int user(user_id);
-  switch (step) {
+  switch (request.block_step) {
     case BlockStep::kBegin:
       return pipeline.send_statement("BEGIN");
     case BlockStep::kSetRequestId:
       return pipeline.send_statement(
           fmt::format("SET LOCAL quorate.request_id = '{}'",
                       generate_request_id(state.request_id_nonce, receipt_id).data()));
-    case BlockStep::kInsertReceipt:
-      return send_receipt(pipeline, kBlockNames[0], get_receipt(state, receipt_id), user_id, receipt_id, "");
+    case BlockStep::kInsertReceipt: {
+      const Receipt& receipt = get_receipt(state, receipt_id);
+      request.amount_cents = receipt.amount_cents;
+      return send_receipt(pipeline, kBlockNames[0], receipt, user_id, receipt_id, "");
+    }
     case BlockStep::kUpdateAccount:
-      return pipeline.send_prepared(
-          kBlockNames[1],
-          std::array{get_text(user), get_text(fmt::format_int(get_receipt(state, receipt_id).amount_cents))});
+      return pipeline.send_prepared(kBlockNames[1],
+                                    std::array{get_text(user), get_text(fmt::format_int(request.amount_cents))});
     case BlockStep::kEnqueue:
       return pipeline.send_prepared(kBlockNames[2], std::array{get_text(user)});
     case BlockStep::kCommit:
