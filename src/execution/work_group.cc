@@ -71,7 +71,15 @@ WorkGroup::~WorkGroup() {
 }
 
 void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position) {
+  const auto prefetch_request = [&](const std::string& key) {
+    replica_.get_record_store().prefetch_record(key, reads_records_);
+    replica_.get_conflicts().prefetch_resource(make_record_resource(key));
+  };
+  if (!command.block_request_id.empty() && command.block_request_id.size() <= limits::kMaxRequestIdBytes)
+    prefetch_request(sql::make_request_key(command.user, command.block_request_id));
   for (const sql::Statement& statement : command.statements) {
+    // Only the master, which also reads the records, executes it.
+    if (!reads_records_ && statement.expectation && statement.expectation->is_pure_read) continue;
     const sql::Statement* const previous = std::exchange(state_.last_statement, &statement);
     if (previous == nullptr || previous->text != statement.text)
       state_.accesses.push_back(get_thread_executor().find_accesses(statement));
@@ -79,11 +87,8 @@ void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position)
     if (accesses == nullptr) continue;
     for (const sql::direct::SeekTemplate& seek : accesses->seeks)
       state_.descents.add_seek(seek, statement.parameters, position);
-    if (const std::string key = accesses->find_request_key(command.user, statement.parameters);
-        !key.empty()) {
-      replica_.get_record_store().prefetch_record(key, reads_records_);
-      replica_.get_conflicts().prefetch_resource(make_record_resource(key));
-    }
+    if (const std::string key = accesses->find_request_key(command.user, statement.parameters); !key.empty())
+      prefetch_request(key);
   }
 }
 

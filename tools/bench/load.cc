@@ -97,7 +97,7 @@ void Load::wait_until_connected(Duration timeout) {
 
 void Load::wait_until_idle() {
   set_rate(0);
-  const Micros deadline = get_time() + state_.options.deadline;
+  const Micros deadline = get_time() + std::max(state_.options.deadline, kSecond);
   do {
     std::this_thread::sleep_for(kPollInterval);
   } while (get_progress().unfinished_count > 0 && get_time() < deadline);

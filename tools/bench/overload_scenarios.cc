@@ -129,6 +129,7 @@ void play_load_sweep(Run& run) {
 void configure_block_overload(RunOptions& options) {
   constexpr double kConnectionSeconds = 0.25;
   LoadOptions& load = options.load;
+  reserve_client_cpus(options);
   options.schema.writes_in_blocks = true;
   load.max_rate = kOverloadFactor * options.rate;
   load.max_attempt_count = 1;

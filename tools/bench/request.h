@@ -34,7 +34,7 @@ struct Request {
   Micros due_time = 0;
   ReadExpectation expectation;
   int64_t amount_cents = 0;  // What BlockStep::kInsertReceipt has sent.
-  int64_t job_id = 0;  // What BlockStep::kEnqueue has returned.
+  int64_t job_id = 0;        // What BlockStep::kEnqueue has returned.
 
   bool is_write() const { return channel == Channel::kWrite || channel == Channel::kLowPriorityWrite; }
   bool is_read() const { return channel == Channel::kLinearizableRead || channel == Channel::kSessionRead; }

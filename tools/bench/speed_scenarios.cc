@@ -38,6 +38,9 @@ void configure_blocks(RunOptions& options) {
   // A block has a connection to itself for two round trips to the master, and more if it is retried.
   constexpr double kConnectionSeconds = 0.15;
   LoadOptions& load = options.load;
+  constexpr int kClientCpuPercent = 25;  // The generator takes about 120 us a block.
+  std::optional<int>& cpu_percent = options.deployment.local.client_cpu_percent;
+  cpu_percent = cpu_percent.value_or(kClientCpuPercent);
   options.schema.writes_in_blocks = true;
   load.write_connection_count =
       load.write_connection_count.value_or(static_cast<size_t>(std::ceil(options.rate * kConnectionSeconds)));

@@ -79,8 +79,8 @@ void send_block_step(Pipeline& pipeline, const LoadState& state, Request& reques
       return send_receipt(pipeline, kBlockNames[0], receipt, user_id, receipt_id, "");
     }
     case BlockStep::kUpdateAccount:
-      return pipeline.send_prepared(kBlockNames[1],
-                                    std::array{get_text(user), get_text(fmt::format_int(request.amount_cents))});
+      return pipeline.send_prepared(
+          kBlockNames[1], std::array{get_text(user), get_text(fmt::format_int(request.amount_cents))});
     case BlockStep::kEnqueue:
       return pipeline.send_prepared(kBlockNames[2], std::array{get_text(user)});
     case BlockStep::kCommit:

@@ -23,8 +23,8 @@ class Admission {
   // Returns 53000, or nullopt after counting the write as outstanding. Thread-safe.
   std::optional<Error> admit_write(Priority priority, const ClientLoad& client);
   // For the first write of an interactive block, whose commit only the limit on memory can then refuse. So an
-  // overloaded node finishes the blocks that have begun, and executes no others. Throws 53000. Thread-safe.
-  BlockTicket admit_block(Priority priority);
+  // overloaded node finishes the blocks that have begun. Returns null if the block must wait. Thread-safe.
+  BlockTicket try_admit_block(Priority priority);
   // Call once for each admitted write, whatever its outcome.
   void release_write(Priority priority) { --get_class(priority).outstanding_count; }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/memory/memory_shares.h"
+#include "node/admission/block_queue.h"
 
 namespace quorate::node {
 namespace {
@@ -44,21 +45,45 @@ class AdmissionTest : public testing::Test {
 };
 
 TEST_F(AdmissionTest, OverloadRefusesNewBlocksAndFinishesAdmittedOnes) {
-  EXPECT_NE(admission_.admit_block(kNormal), nullptr);
+  EXPECT_NE(admission_.try_admit_block(kNormal), nullptr);
   report_queue(kOutstandingCount, milliseconds(400), /*are_retries=*/true);
-  EXPECT_THROW(admission_.admit_block(kNormal), SqlException);
+  EXPECT_EQ(admission_.try_admit_block(kNormal), nullptr);
   EXPECT_TRUE(admission_.admit_write(kNormal, {}));
   EXPECT_FALSE(admission_.admit_write(kNormal, {.is_admitted_block = true}));
 
   release_writes(kOutstandingCount + 1);
   std::vector<BlockTicket> tickets;
-  const auto admit_all_blocks = [&] {
-    while (tickets.size() < kOutstandingCount) tickets.push_back(admission_.admit_block(kNormal));
-  };
-  EXPECT_THROW(admit_all_blocks(), SqlException);
+  while (BlockTicket ticket = admission_.try_admit_block(kNormal)) {
+    tickets.push_back(std::move(ticket));
+    ASSERT_LT(tickets.size(), kOutstandingCount);
+  }
   ASSERT_FALSE(tickets.empty());
   tickets.pop_back();
-  EXPECT_NE(admission_.admit_block(kNormal), nullptr);
+  EXPECT_NE(admission_.try_admit_block(kNormal), nullptr);
+}
+
+TEST_F(AdmissionTest, BlocksWaitInOrderUntilAdmittedCancelledOrExpired) {
+  report_queue(kOutstandingCount, milliseconds(400), /*are_retries=*/true);
+  BlockQueue queue(admission_);
+  std::vector<std::string> outcomes;
+  const auto add_waiter = [&](const std::string& name, Interrupt interrupt = {}) {
+    queue.add_waiter(kNormal, std::move(interrupt), now_, [&, name](BlockTicketOrError outcome) {
+      const auto* error = std::get_if<Error>(&outcome);
+      outcomes.push_back(name + " " + (error != nullptr ? error->sqlstate : "admitted"));
+    });
+  };
+  add_waiter("old");
+  queue.poll(now_ += BlockQueue::kMaxWait / 2);
+  add_waiter("cancelled", {.is_cancelled = std::make_shared<std::atomic<bool>>(true)});
+  add_waiter("first");
+  add_waiter("second");
+  queue.poll(now_ += BlockQueue::kMaxWait / 2);
+  release_writes(kOutstandingCount);
+  EXPECT_EQ(queue.try_admit(kNormal), nullptr);
+  queue.poll(now_);
+  EXPECT_EQ(outcomes,
+            (std::vector<std::string>{"old 53000", "cancelled 57014", "first admitted", "second admitted"}));
+  EXPECT_NE(queue.try_admit(kNormal), nullptr);
 }
 
 TEST_F(AdmissionTest, StandingQueuePausesPipelinesAndRefusesNothing) {

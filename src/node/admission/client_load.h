@@ -13,7 +13,7 @@ struct ClientLoad {
 
   size_t write_count = 0;          // Its earlier writes that have no outcome yet.
   bool is_overdue = false;         // Admission has delayed its next command by more than kMaxInputDelay.
-  bool is_admitted_block = false;  // Its next write commits a block that admit_block has admitted.
+  bool is_admitted_block = false;  // Its next write commits a block that has been admitted.
 };
 
 // What would happen to a connection's next write.

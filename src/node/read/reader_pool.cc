@@ -4,7 +4,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <future>
-#include <ranges>
 
 #include "base/metrics.h"
 #include "execution/master/request_retention.h"
@@ -20,7 +19,6 @@ constexpr size_t kMaxSlowReadCount = 64;
 constexpr size_t kMaxSlowBlockStatementCount = 96;
 constexpr size_t kMaxThreadCount = kMaxSlowReadCount + kMaxSlowBlockStatementCount + 16;
 constexpr size_t kTasksPerWorker = 4;
-constexpr size_t kRecentExecutorCount = 16;
 // Reads and logins may open this many transactions past the limit, so that idle blocks cannot stop them.
 constexpr size_t kReservedTransactionCount = 512;
 
@@ -81,7 +79,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     }
   }
 
-  Index get_commit_index() const override { return pages_.get_snapshot().get_index(); }
+  Index get_commit_index() const override { return commit_index_; }
   void set_interrupt(Interrupt interrupt) override { interrupt_ = std::move(interrupt); }
   void raise_key_index(Index index) override { key_index_ = std::max(key_index_, index); }
   bool is_postponed() const override { return is_postponed_; }
@@ -313,6 +311,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   bool has_drawn_key_ = false;  // In the running statement.
   std::shared_ptr<const storage::RecordReader> records_;
   storage::PageTransaction pages_;
+  const Index commit_index_ = pages_.get_snapshot().get_index();
   absl::flat_hash_map<std::string, int64_t> snapshot_counters_;  // By sequence.
   sql::LockProbe* lock_probe_ = nullptr;
   std::unique_ptr<sql::ClusterActivity> activity_;  // Of the running statement.
@@ -423,18 +422,21 @@ LocalTransactionOrError ReaderPool::open_transaction(SnapshotRequest request, Bl
   }
 }
 
-// Prefers one that this thread has used, among the last to be returned.
+ReaderPool::ExecutorSlot& ReaderPool::get_executor_slot() {
+  static std::atomic<size_t> thread_count = 0;
+  thread_local const size_t kThreadIndex = thread_count++;
+  return executor_slots_[kThreadIndex % executor_slots_.size()];
+}
+
 std::unique_ptr<sql::Executor> ReaderPool::take_executor() {
+  ExecutorSlot& slot = get_executor_slot();
+  if (const std::lock_guard lock(slot.mutex); slot.executor) return std::move(slot.executor);
   std::unique_lock lock(mutex_);
   if (idle_executors_.empty()) {
     lock.unlock();
     return std::make_unique<sql::Executor>();
   }
-  auto recent = idle_executors_ | std::views::reverse | std::views::take(kRecentExecutorCount);
-  if (const auto own = std::ranges::find(recent, std::this_thread::get_id(), &IdleExecutor::last_thread_id);
-      own != recent.end())
-    std::swap(*own, idle_executors_.back());
-  std::unique_ptr<sql::Executor> executor = std::move(idle_executors_.back().executor);
+  std::unique_ptr<sql::Executor> executor = std::move(idle_executors_.back());
   idle_executors_.pop_back();
   return executor;
 }
@@ -448,14 +450,19 @@ void ReaderPool::remove_surplus_executor() {
   std::unique_ptr<sql::Executor> executor;  // It is destroyed outside the lock.
   const std::lock_guard lock(mutex_);
   if (idle_executors_.size() <= get_max_idle_executor_count()) return;
-  executor = std::move(idle_executors_.front().executor);
+  executor = std::move(idle_executors_.front());
   idle_executors_.erase(idle_executors_.begin());
 }
 
 void ReaderPool::return_executor(std::unique_ptr<sql::Executor> executor) {
+  if (is_memory_exhausted()) return;
+  ExecutorSlot& slot = get_executor_slot();
+  if (const std::lock_guard lock(slot.mutex); !slot.executor) {
+    slot.executor = std::move(executor);
+    return;
+  }
   const std::lock_guard lock(mutex_);
-  if (idle_executors_.size() < get_max_idle_executor_count() && !is_memory_exhausted())
-    idle_executors_.push_back({std::move(executor), std::this_thread::get_id()});
+  if (idle_executors_.size() < get_max_idle_executor_count()) idle_executors_.push_back(std::move(executor));
 }
 
 }  // namespace quorate::node

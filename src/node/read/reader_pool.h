@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <thread>
 
 #include "execution/replica.h"
 #include "execution/worker_pool.h"
@@ -34,13 +33,15 @@ class ReaderPool final : public TaskQueue {
   };
   using BlockPermit = std::unique_ptr<BlockPermits, ReleasePermit>;
 
-  struct IdleExecutor {
+  // The executor that a thread has used last. A few threads may share one slot.
+  struct alignas(storage::kCacheLineBytes) ExecutorSlot {
+    AdaptiveMutex mutex;
     std::unique_ptr<sql::Executor> executor;
-    std::thread::id last_thread_id;
   };
 
   bool run_task();
   LocalTransactionOrError open_transaction(SnapshotRequest request, BlockPermit permit);
+  ExecutorSlot& get_executor_slot();
   std::unique_ptr<sql::Executor> take_executor();
   void return_executor(std::unique_ptr<sql::Executor> executor);
   size_t get_max_idle_executor_count() const;
@@ -56,7 +57,8 @@ class ReaderPool final : public TaskQueue {
   AdaptiveMutex mutex_;
   std::deque<Callback<>> tasks_;
   std::atomic<size_t> task_count_ = 0;
-  std::vector<IdleExecutor> idle_executors_;
+  std::vector<std::unique_ptr<sql::Executor>> idle_executors_;
+  std::array<ExecutorSlot, 16> executor_slots_;
   std::atomic<size_t> open_transaction_count_ = 0;
 
   PermitQueue slow_reads_;

@@ -172,7 +172,7 @@ Task<> Transaction::confirm_first_attempt(LocalRunResult& result) {
 // Throws 22023 if the block's request ID has committed. It leaves no snapshot open, since the block's first
 // query needs a later one, which checks the ID again.
 Task<> Transaction::look_up_request_id(bool is_linearizable) {
-  co_await context_.pipeline.wait_until_empty();
+  if (!context_.pipeline.is_empty()) co_await context_.pipeline.wait_until_empty();
   state_.has_looked_up_request_id = true;
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.is_linearizable &= is_linearizable;
@@ -449,7 +449,7 @@ Task<LocalRunResult> Transaction::run_attempt(LocalRun run, node::SnapshotReques
 }
 
 Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
-  co_await context_.pipeline.wait_until_empty();
+  if (!context_.pipeline.is_empty()) co_await context_.pipeline.wait_until_empty();
   node::SnapshotRequest request = make_snapshot_request();
   request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
   request.key_index = std::max(context_.client.get_key_index(), state_.deferred_settings.min_commit_index);
@@ -466,13 +466,15 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     if (!state_.is_commit_requested && (has_queries || !state_.local) && is_memory_exhausted()) {
       throw make_pool_exhausted_error();
     }
-    node::BlockTicket ticket;
+    std::optional<node::BlockTicket> ticket;
     if (state_.has_write && has_queries && !state_.is_admitted) {
-      ticket = context_.resources.database.admit_block(state_.deferred_settings.priority);
+      const Priority priority = state_.deferred_settings.priority;
+      ticket = context_.resources.database.try_admit_block(priority);
+      if (!ticket) ticket = co_await context_.client.wait_for_admission(priority, request.interrupt);
       state_.is_admitted = true;
       // A queue for a lock is no load.
       if (std::ranges::any_of(run.locking, [](const LockingStatement& statement) {
-            return statement.is_explicit || statement.locks_changed_rows;
+            return statement.is_explicit || statement.locks_changed_rows || statement.is_contended;
           }))
         ticket.reset();
     }
@@ -489,7 +491,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) {
       // A retry changes nothing, so ROLLBACK TO must not resume a block that has used a new sequence state.
       if (state_.sequence_update_count < result.sequence_updates.size()) state_.savepoints.clear();
-    } else if (!only_acquires_locks) {
+    } else if (!only_acquires_locks && (!result.sequence_updates.empty() || has_request_id_after_setval())) {
       co_await commit_sequence_updates(result);
     }
     if (has_queries) context_.locks.check_lease();
@@ -644,8 +646,10 @@ void Transaction::check_request_id_is_used() const {
 Task<> Transaction::handle_sync() {
   Pipeline& pipeline = context_.pipeline;
   if (state_.status == TransactionStatus::kFailed) return {};
-  if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested)
+  if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested) {
+    if (state_.deferred.empty() && context_.settings.get_values().request_id.empty()) return {};
     return run_deferred_statements();
+  }
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
   const bool can_pipeline = !state_.has_ddl && !state_.is_cancelled &&
                             !context_.settings.has_session_changes() && !has_request_id_after_setval() &&

@@ -102,7 +102,7 @@ class Transaction {
     bool has_failed_rollback_to = false;  // The last ROLLBACK TO of an existing savepoint failed.
     bool is_snapshot_linearizable = false;
     bool has_looked_up_request_id = false;
-    bool is_admitted = false;        // See node::Admission::admit_block.
+    bool is_admitted = false;        // See node::Admission::try_admit_block.
     bool has_used_snapshot = false;  // More than savepoint statements have run on it.
     // A query has run without an expectation, so the transaction cannot move to a newer snapshot.
     bool has_unrecorded_read = false;
