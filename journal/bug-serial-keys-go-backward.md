@@ -34,4 +34,19 @@ With one client at each of three nodes, 268 rows still used 1,132 values, becaus
 
 One client at each of three sites, inserting in blocks with pgbench on a busy machine: 33, 34 and 129 ms a block, against 22, 23 and 86 in e1da65a. That is the third round trip, which a sole client and concurrent blind inserts do not pay.
 
+## Blocks that update one row
+
+PostgreSQL's `UPDATE` locks its row, so the blocks that update one account and then insert into a ledger get their keys in the order of their commits. Here six clients at two nodes got them in any order, in each of six forms.
+
+| option | consequence |
+| --- | --- |
+| The master draws again each key that the client has not seen. | No lock, and it covers other commands too. But ORMs read every key, each row would use two values, and each of the master's draws supersedes the nodes' ranges. |
+| Lock at every `UPDATE`. | A round trip for each, and blind increments drop to one for each round trip. |
+| Stop the statement at its draw, lock, and run it again. | The block replays its statements each time, also without contention. |
+| **Let it draw, then lock the rows that the block has updated, and run it again only if a holder has written since the key's range was current.** | One round trip to the master, and none once the connection has learned to lock at its first query. |
+
+Only the last was built. It also closed a gap in the rule above: a statement that took a lock and drew a key kept a key from a range that was older than the lock's last release.
+
+A command outside an interactive block takes no lock, so its key and a block's can still be out of order. The first option would fix that for keys that the client has not seen.
+
 - Tests: `tests/cluster/test_key_order.py`.

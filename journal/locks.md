@@ -73,10 +73,19 @@ Two more patterns were added to that rule:
 - **A lost session lock seemed confirmed** by a `COMMIT` without a write, and by an unlock that only lowered its count. Neither released anything, so neither asked the master. Both now do.
 - **`COPY` of a query and `CREATE TABLE AS` ignored a locking clause.** Only a statement that the classifier marks gets a probe.
 
-## Open
+## A row's identity
 
-| gap | a fix would need |
+A lock's key had the table's name and a hash of the primary key, so a second client could lock the row after a change of either. The key now has the table's OID.
+
+| option for a changed primary key | consequence |
 | --- | --- |
-| A rename, or another client's change of the key, escapes a row's lock. | The table's OID in the lock's key covers the rename. A row has no identity beside its key. |
-| Each failed `pg_try_advisory_…` takes a round trip. | A further execution that assumes refusals and lists candidates, as for `SKIP LOCKED`. |
-| Blocks that increment one row without a lock get serial keys out of commit order. | An implicit lock on the rows that a block has updated, before it draws a key. That adds a round trip to each such block, and limits a hot row to one block for each round trip. |
+| lock by rowid | It is the key in most tables. And concurrent blocks give their new rows the same rowid, so `SKIP LOCKED` would skip a block's own row. |
+| such an `UPDATE` waits for the lock | The front end does not know the key's columns, and procedures, jobs and cascades take no locks. |
+| the holder's `COMMIT` repeats its query | Both clients hold the lock until then, and a new row in the query's range gives a needless 40001. |
+| **each execution reports the keys that it changes, and the master gives the holders the new key too** | The report travels with the sealed batch, so it arrives before any client can see the new key. |
+
+The direct path gives no old value of a primary key beside the rowid, so a statement that assigns such a column runs on SQLite.
+
+## Failed tries
+
+`SELECT … WHERE pg_try_advisory_lock(id) LIMIT 1` took one round trip for each locked row. After its first refusal a statement now lists candidates, as for `SKIP LOCKED`, so 200 locked rows take four requests.

@@ -456,6 +456,24 @@ def test_read_only_role_cannot_lock_rows(cluster, connection, rows, key):
             reader.execute(f"SELECT 1 FROM {rows} FOR SHARE")
 
 
+def test_eight_clients_at_three_sites_draw_800_invoice_numbers(start_cluster, pool):
+    cluster = start_cluster("--preferred-master-site", "a", needs_emulation=True)
+    cluster.wait_for_master_in("a").query("""CREATE TABLE counter AS SELECT 0 AS number;
+                                             CREATE TABLE invoices (number INT PRIMARY KEY, site TEXT)""")
+
+    def write_invoices(name):
+        with cluster.get_node(name).connect() as client:
+            for _ in range(100):
+                with client.transaction():
+                    number = fetch_value(client, "SELECT number + 1 FROM counter FOR UPDATE")
+                    client.execute("UPDATE counter SET number = %s", [number])
+                    client.execute("INSERT INTO invoices VALUES (%s, %s)", [number, name[0]])
+
+    list(pool.map(write_invoices, ["a1", "a2", "a1", "b1", "b2", "b1", "c1", "c2"]))
+    numbers = cluster.query_replicas("SELECT number FROM invoices ORDER BY number")
+    assert numbers == [(number,) for number in range(1, 801)]
+
+
 def try_increment(client):
     """Reads and writes the counter in a block without a lock, and returns whether the block committed."""
     with contextlib.suppress(psycopg.errors.SerializationFailure):
