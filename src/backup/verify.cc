@@ -1,15 +1,17 @@
 #include "backup/verify.h"
 
 #include "backup/files.h"
+#include "backup/in_place_comparison.h"
 #include "backup/node_copy.h"
 #include "backup/page_comparison.h"
 
 namespace quorate::backup {
 namespace {
 
-std::string describe_omission(const std::string& node_name, std::string_view reason) {
-  return fmt::format("node {} was not compared: {}", node_name, reason);
-}
+namespace protocol = node::snapshot_protocol;
+
+// Of all copies together, for VerifyMethod::kAutomatic.
+constexpr uint64_t kMaxCopiedBytes = kGiB;
 
 // Returns the members as the most current of `sources` knows them.
 const std::vector<std::string>& get_member_names(const std::vector<Source>& sources) {
@@ -38,28 +40,16 @@ auto run_for_each_node(std::set<std::string>& names, std::vector<std::string>& p
   return results;
 }
 
-}  // namespace
-
-Verification verify_nodes(const ClusterConfig& config, const std::set<std::string>& node_names,
-                          size_t max_bytes_per_second, const std::filesystem::path& scratch_directory) {
-  for (const std::string& name : node_names) config.get_node(name);
-  const OutputDirectory scratch(scratch_directory);
-  ClusterClient cluster(config);
-  std::set<std::string> names = node_names;
-  if (names.empty())
-    std::ranges::transform(config.nodes, std::inserter(names, names.end()), &NodeConfig::name);
-  const std::vector<Source> sources = cluster.find_sources(names);
-  Verification result{cluster.get_read_index(sources)};
-  for (const std::string& name : get_member_names(sources)) {
-    if (node_names.empty() && !names.contains(name))
-      result.problems.push_back(describe_omission(name, "it is a member, but the cluster file lacks it"));
-  }
-
+void compare_copies(ClusterClient& cluster, const std::vector<Source>& sources, std::set<std::string> names,
+                    const VerifyOptions& options, Verification& result) {
+  const OutputDirectory scratch(options.scratch_directory);
   report_step("copying {} nodes to {}", names.size(), scratch.get_path().string());
   const auto copies = run_for_each_node(names, result.problems, [&](const std::string& name) {
-    return std::make_unique<NodeCopy>(
+    auto copy = std::make_unique<NodeCopy>(
         cluster, choose_source(sources, name), scratch.get_path() / name, result.index,
-        node::SnapshotClient::Options{.max_bytes_per_second = max_bytes_per_second});
+        node::SnapshotClient::Options{.max_bytes_per_second = options.max_bytes_per_second});
+    copy->copy_state();
+    return copy;
   });
   for (const auto& [name, copy] : copies)
     result.index = std::max(result.index, copy->get_replica().get_first_consistent_index());
@@ -73,13 +63,51 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
                                   replica.read_request_horizon_ms());
   });
   std::ranges::move(list_differences(result.digests), std::back_inserter(result.problems));
-  if (!result.problems.empty()) return result;
+  if (!result.problems.empty()) return;
   PageComparison pages =
       compare_pages(run_for_each_node(names, result.problems, [&](const std::string& name) {
         return compute_page_digest(scratch.get_path() / name);
       }));
   std::ranges::move(pages.problems, std::back_inserter(result.problems));
   result.layouts = std::move(pages.layouts);
+}
+
+}  // namespace
+
+std::string describe_omission(const std::string& node_name, std::string_view reason) {
+  return fmt::format("node {} was not compared: {}", node_name, reason);
+}
+
+Verification verify_nodes(const ClusterConfig& config, const VerifyOptions& options) {
+  for (const std::string& name : options.node_names) config.get_node(name);
+  ClusterClient cluster(config);
+  std::set<std::string> names = options.node_names;
+  if (names.empty())
+    std::ranges::transform(config.nodes, std::inserter(names, names.end()), &NodeConfig::name);
+  const std::vector<Source> sources = cluster.find_sources(names);
+  Verification result{cluster.get_read_index(sources)};
+  for (const std::string& name : get_member_names(sources)) {
+    if (options.node_names.empty() && !names.contains(name))
+      result.problems.push_back(describe_omission(name, "it is a member, but the cluster file lacks it"));
+  }
+
+  uint64_t copied_bytes = 0;
+  for (const Source& source : sources) {
+    if (names.contains(source.name))
+      copied_bytes += cluster.try_call(source.name, protocol::MeasureState{}).value_or(0);
+  }
+  if (options.method == VerifyMethod::kInPlace ||
+      (options.method == VerifyMethod::kAutomatic && copied_bytes > kMaxCopiedBytes)) {
+    compare_in_place(cluster, config, sources, names, options.max_bytes_per_second, result);
+    return result;
+  }
+  compare_copies(cluster, sources, names, options, result);
+  if (result.problems.empty()) return result;
+  for (const Source& source : sources) {
+    for (const protocol::StatePart& part :
+         {protocol::StatePart(), protocol::StatePart({1, storage::kMaxPageCount})})
+      cluster.try_call(source.name, protocol::StartVerification{part});
+  }
   return result;
 }
 

@@ -32,6 +32,7 @@ class SnapshotClient {
     bool accepts_damaged_records = false;  // The same for its record files.
     // Called repeatedly with the lowest index at which the copy can end. It may need the log after that.
     std::function<void(Index)> on_log_needed = [](Index) {};
+    bool counts_received_bytes = true;  // In the metric of snapshots.
   };
 
   SnapshotClient(RpcEndpoint& rpc, NodeId source, Options options)
@@ -45,6 +46,7 @@ class SnapshotClient {
 
   // Returns the copy ID. Abandons the calls of any earlier attempt.
   uint64_t open_session(bool discards_session);
+  snapshot_protocol::OpenDelta::Reply open_delta_session(const snapshot_protocol::OpenDelta& request);
   // Never throws: the source also closes a session that stays idle.
   void close_session();
 

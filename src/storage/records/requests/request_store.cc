@@ -82,14 +82,15 @@ void RequestStore::prefetch_filters(KeyHash hash, bool is_expiring) const {
   }
 }
 
-void RequestStore::visit_writes(Index max_index, WriteVisitor visitor) const {
+void RequestStore::visit_writes(Index max_index, WriteVisitor visitor, const ReadPacer& pace) const {
   const std::shared_ptr<const Version> version = get_version();
   const auto visit_write = [&](const RequestWrite& write) {
     if (write.value && write.index <= max_index) visitor(write);
     return true;
   };
   for (const Generation& generation : version->generations) {
-    for (const std::shared_ptr<ImmutableFile>& file : generation.files) visit_all_blocks(*file, visit_write);
+    for (const std::shared_ptr<ImmutableFile>& file : generation.files)
+      visit_all_blocks(*file, visit_write, pace);
   }
   if (version->legacy) version->legacy->visit_records(version->legacy_cursor, visit_write);
 }
