@@ -27,7 +27,6 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kSampleInterval = std::chrono::milliseconds(100);
 // A process that uses less measures nothing else, so that it stays idle.
 constexpr double kIdleUsage = 0.05;
-constexpr uint64_t kShortTimeSliceNs = 300'000;
 
 // The kernel's struct sched_attr, which glibc 2.36 lacks.
 struct SchedulingAttributes {
@@ -266,9 +265,9 @@ void assign_shared_cpus() {
 }
 
 // An older kernel ignores the slice. A policy or a niceness that the operator has chosen stays.
-void request_short_time_slice() {
+void request_short_time_slice(Duration slice) {
   if (sched_getscheduler(0) != SCHED_OTHER) return;
-  SchedulingAttributes attributes{.niceness = getpriority(PRIO_PROCESS, 0), .runtime_ns = kShortTimeSliceNs};
+  SchedulingAttributes attributes{.niceness = getpriority(PRIO_PROCESS, 0), .runtime_ns = static_cast<uint64_t>(slice / std::chrono::nanoseconds(1))};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

@@ -22,7 +22,10 @@ void restore_thread_cpus();
 // Replaces the mask that a new thread has inherited from its creator, which may have a reserved CPU.
 void assign_shared_cpus();
 // Lets the calling thread preempt threads that compute for long, on Linux 6.12 or later.
-void request_short_time_slice();
+// Those with a shorter slice preempt those with a longer one.
+constexpr Duration kCommitTimeSlice = std::chrono::microseconds(300);
+constexpr Duration kClientTimeSlice = std::chrono::microseconds(600);
+void request_short_time_slice(Duration slice = kCommitTimeSlice);
 
 // While it exists, the calling thread gets the reserved CPU with `worker_index`, if there are that many.
 // Pools whose workers have equal indexes must not be busy at the same time.
