@@ -267,7 +267,8 @@ void assign_shared_cpus() {
 // An older kernel ignores the slice. A policy or a niceness that the operator has chosen stays.
 void request_short_time_slice(Duration slice) {
   if (sched_getscheduler(0) != SCHED_OTHER) return;
-  SchedulingAttributes attributes{.niceness = getpriority(PRIO_PROCESS, 0), .runtime_ns = static_cast<uint64_t>(slice / std::chrono::nanoseconds(1))};
+  SchedulingAttributes attributes{.niceness = getpriority(PRIO_PROCESS, 0),
+                                  .runtime_ns = static_cast<uint64_t>(slice / std::chrono::nanoseconds(1))};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
