@@ -1,5 +1,6 @@
 #include "backup/sqlite_export.h"
 
+#include "backup/backup_chain.h"
 #include "backup/exporter.h"
 #include "backup/files.h"
 #include "node/upgrade/state_upgrade.h"
@@ -36,14 +37,19 @@ std::vector<std::string> write_output_file(const fs::path& output_file,
 
 }  // namespace
 
-ExportResult export_backup(const fs::path& backup_directory, const fs::path& output_file) {
-  const Manifest manifest = read_manifest(backup_directory);
+ExportResult export_backup(const fs::path& backup_directory, std::span<const fs::path> base_directories,
+                           const fs::path& output_file) {
+  const BackupChain chain(backup_directory, base_directories);
+  const Manifest& manifest = chain.get_manifest();
   const auto prepare_state = [&](const fs::path& copy_directory) {
     const bool needs_upgrade = node::is_from_earlier_release({.semantics = manifest.semantics});
-    check_backup_files(backup_directory, manifest,
-                       needs_upgrade ? std::optional(copy_directory) : std::nullopt);
+    if (!needs_upgrade && !chain.is_incremental()) {
+      check_backup_files(backup_directory, manifest);
+      return backup_directory;
+    }
+    chain.write_state(copy_directory);
     if (needs_upgrade) node::upgrade_state(copy_directory);
-    return needs_upgrade ? copy_directory : backup_directory;
+    return copy_directory;
   };
   return {manifest.position.index, write_output_file(output_file, prepare_state)};
 }

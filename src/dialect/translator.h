@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "dialect/privilege.h"
 #include "dialect/schema.h"
 #include "dialect/types/value_type.h"
 
@@ -36,11 +37,12 @@ inline constexpr std::string_view kComparedStarComment = " /* quorate_compared_s
 struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;
-  // Of a statement with writes in its WITH clause: the statements to run before `text`, of which only `text`
-  // and
-  // `has_index_predicate` are set. The rows of each, packed by append_packed_values, are a further parameter
-  // of all later ones.
+  // Of a statement with writes in its WITH clause: the statements to run before `text`, of which only `text`,
+  // `has_index_predicate` and `tracks_changed_rows` are set. The rows of each, packed by
+  // append_packed_values, are a further parameter of all later ones.
   std::vector<Translation> steps;
+  // Of a step: where the later ones name its target, they do not see the rows that it has written there.
+  bool tracks_changed_rows = false;
   // One a parameter. Pass each value through convert_parameter_value before binding it.
   std::vector<Type> parameter_types;
   std::vector<ParameterColumn> parameter_columns;
@@ -68,6 +70,7 @@ struct Translation {
   // Of ADD COLUMN: the table constraints to append afterwards, each behind a comma.
   std::string added_constraints;
   std::vector<SourceMapping> source_map;
+  std::vector<RelationAccess> accesses;  // Those of `steps` too.
 };
 
 // Translates a kRead, kWrite, kDdl or kCall statement. `parsed` is parse_statement(text). The columns of a

@@ -4,6 +4,7 @@
 
 #include <sched.h>
 
+#include <boost/atomic/detail/pause.hpp>
 #include <thread>
 #include <vector>
 
@@ -21,7 +22,10 @@ void restore_thread_cpus();
 // Replaces the mask that a new thread has inherited from its creator, which may have a reserved CPU.
 void assign_shared_cpus();
 // Lets the calling thread preempt threads that compute for long, on Linux 6.12 or later.
-void request_short_time_slice();
+// Those with a shorter slice preempt those with a longer one.
+constexpr Duration kCommitTimeSlice = std::chrono::microseconds(300);
+constexpr Duration kClientTimeSlice = std::chrono::microseconds(600);
+void request_short_time_slice(Duration slice = kCommitTimeSlice);
 
 // While it exists, the calling thread gets the reserved CPU with `worker_index`, if there are that many.
 // Pools whose workers have equal indexes must not be busy at the same time.
@@ -30,12 +34,33 @@ class WorkerCpuScope {
   explicit WorkerCpuScope(size_t worker_index);
   WorkerCpuScope(const WorkerCpuScope&) = delete;
   ~WorkerCpuScope();
+
+  // Call before and after the thread waits for work.
+  void set_active(bool is_active) const;
+
+ private:
+  const size_t worker_index_;
 };
+
+// Lets the calling thread, which must never exit, borrow a reserved CPU. See CpuPlan.
+void register_network_thread();
+// Whether the load is high enough to spend spare CPU time on latency, and low enough to have some.
+void set_polling_beneficial(bool is_beneficial);
+void set_shedding_load(bool is_shedding);  // See CpuPlan::Usage.
+// Whether the calling worker, or the network thread, should now poll for work instead of sleeping.
+bool may_worker_poll();
+bool may_network_poll();
+// Takes about a microsecond, in which another thread of the same core runs faster.
+inline void pause_polling() {
+  constexpr int kPauseCount = 32;
+  for (int count = 0; count < kPauseCount; ++count) boost::atomics::detail::pause();
+}
 
 // Measures the usage of the CPUs, and updates the masks. Without one, no mask is ever changed.
 class CpuAssigner {
  public:
-  CpuAssigner();
+  // No thread polls without `allows_polling`, or under a CPU quota.
+  explicit CpuAssigner(bool allows_polling);
   ~CpuAssigner() { wakeup_.close(); }
 
  private:

@@ -9,6 +9,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/interval.h"
 #include "dialect/types/jsonb.h"
+#include "dialect/types/network_address.h"
 
 namespace quorate::sql {
 namespace {
@@ -20,6 +21,7 @@ auto get_magnitude_key(std::string_view digits) {
 }
 
 int compare_exact_numerics(std::string_view left, std::string_view right) {
+  if (left == right) return 0;
   const bool is_negative = consume_prefix(left, "-");
   if (consume_prefix(right, "-") != is_negative) return is_negative ? -1 : 1;
   const auto order = get_magnitude_key(left) <=> get_magnitude_key(right);
@@ -90,12 +92,16 @@ constexpr auto kCollations = std::to_array<Collation>({
     {"quorate_numeric", Type::kNumeric, compare_exact_numerics},
     {"quorate_jsonb", Type::kJsonb, compare_jsonb},
     {"quorate_interval", Type::kInterval, compare_intervals},
+    {"quorate_inet", Type::kInet, compare_network_addresses},
+    {"quorate_cidr", Type::kCidr, compare_network_addresses},
     {"quorate_record", Type::kRecord, compare_arrays<Type::kUnknown, true>},
     // It also serves all arrays that no other collation names.
     {"quorate_array", Type::kTextArray, compare_arrays<Type::kText>},
     {"quorate_float_array", Type::kFloat8Array, compare_arrays<Type::kFloat8>},
     {"quorate_numeric_array", Type::kNumericArray, compare_arrays<Type::kNumeric>},
     {"quorate_interval_array", Type::kIntervalArray, compare_arrays<Type::kInterval>},
+    {"quorate_inet_array", Type::kInetArray, compare_arrays<Type::kInet>},
+    {"quorate_cidr_array", Type::kCidrArray, compare_arrays<Type::kCidr>},
     {"quorate_jsonb_array", Type::kJsonbArray, compare_arrays<Type::kJsonb>},
     {"quorate_record_array", Type::kRecordArray, compare_arrays<Type::kRecord>},
 });
@@ -131,6 +137,7 @@ int compare_values(const Value& left, const Value& right, Type type) {
     const auto* text = std::get_if<std::string>(&value);
     return text != nullptr ? std::string_view(*text) : "";
   };
+  if (is_text_type(type)) return get_bytes(left).compare(get_bytes(right));
   const Collation* collation = find_collation({.declared = {type}, .is_stored_form = false});
   return collation != nullptr ? collation->compare(get_bytes(left), get_bytes(right))
                               : get_bytes(left).compare(get_bytes(right));

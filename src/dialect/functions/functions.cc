@@ -106,6 +106,14 @@ Value test_input(Arguments arguments) {
   }
 }
 
+// Takes the number of actions that MERGE has chosen for one row of its target.
+Value check_merged_row(Arguments arguments) {
+  if (get_integer_argument(arguments[0]) == 1) return int64_t{1};
+  throw SqlException(Error{.sqlstate = sqlstate::kCardinalityViolation,
+                           .message = "MERGE command cannot affect row a second time",
+                           .hint = "Ensure that not more than one source row matches any one target row."});
+}
+
 constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
     {"quorate_pg_input_is_valid", 2, call_strict<test_input>, true},
     {"quorate_assign", 5, call_strict<call_conversion<assign_value>>},
@@ -113,6 +121,7 @@ constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
     {"quorate_local_assign", 5, call_strict<call_conversion<assign_value, true>>, true},
     {"quorate_local_cast", 5, call_strict<call_conversion<cast_value, true>>, true},
     {"quorate_parse_number", 1, convert_to_number},
+    {"quorate_check_merged_row", 1, call_strict<check_merged_row>},
     {"quorate_greatest", -1, choose_collated_extreme<std::greater<>>},
     {"quorate_least", -1, choose_collated_extreme<std::less<>>},
     {"greatest", -1, choose_extreme<std::greater<>>},
@@ -129,12 +138,13 @@ std::span<const ScalarFunction> get_scalar_functions() {
   static const auto kAllFunctions = [] {
     std::vector<ScalarFunction> functions(kScalarFunctions.begin(), kScalarFunctions.end());
     for (const auto part :
-         {get_integer_functions(), get_float_functions(), get_numeric_functions(), get_text_functions(),
-          get_json_functions(), get_datetime_functions(), get_key_cast_functions(), get_array_functions(),
-          get_record_functions(), get_packing_functions(), get_string_functions(), get_binary_functions(),
-          get_regexp_functions(), get_math_functions(), get_time_format_functions(),
-          get_number_format_functions(), get_interval_functions(), get_json_constructors(),
-          get_jsonb_functions()})
+         {get_integer_functions(),     get_network_functions(),       get_float_functions(),
+          get_numeric_functions(),     get_text_functions(),          get_json_functions(),
+          get_datetime_functions(),    get_key_cast_functions(),      get_array_functions(),
+          get_record_functions(),      get_packing_functions(),       get_string_functions(),
+          get_binary_functions(),      get_regexp_functions(),        get_math_functions(),
+          get_time_format_functions(), get_number_format_functions(), get_interval_functions(),
+          get_json_constructors(),     get_jsonb_functions()})
       functions.insert(functions.end(), part.begin(), part.end());
     return functions;
   }();

@@ -32,7 +32,7 @@ bool parse_prepare_statement(TokenCursor& cursor, ParsedStatement& statement) {
   }
   if (is_prepare) {
     cursor.expect_token("AS");
-    if (!cursor.peek_token().is_any({"SELECT", "VALUES", "WITH", "INSERT", "UPDATE", "DELETE", "("}))
+    if (!cursor.peek_token().is_any({"SELECT", "VALUES", "WITH", "INSERT", "UPDATE", "DELETE", "MERGE", "("}))
       cursor.throw_syntax_error();
     details.text = cursor.get_text({cursor.get_index(), cursor.get_token_count()});
   } else {
@@ -59,7 +59,7 @@ std::string substitute_parameters(std::string_view text, std::span<const Type> t
     const size_t parameter_index = get_parameter_number(cursor, index) - 1;
     const Type type = types[parameter_index];
     std::string value = "(" + arguments[parameter_index] + ")";
-    if (type != Type::kUnknown && !is_enum_type(type))
+    if (type != Type::kUnknown && !is_enum_type(type) && !is_enum_array_type(type))
       value = fmt::format("({}::{})", value, type == Type::kChar ? "bpchar" : format_type_name({type}));
     total_bytes += value.size();
     if (total_bytes > limits::kMaxTranslationBytes) {

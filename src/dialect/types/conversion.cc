@@ -19,6 +19,7 @@
 #include "dialect/types/decimal.h"
 #include "dialect/types/json_reader.h"
 #include "dialect/types/jsonb.h"
+#include "dialect/types/network_address.h"
 #include "dialect/types/record.h"
 #include "dialect/types/wire_format.h"
 
@@ -115,7 +116,8 @@ void convert_to_boolean(Value& value) {
   const std::string word = to_lower(strip_whitespace(text));
   const auto abbreviates = [&](std::string_view name) { return !word.empty() && name.starts_with(word); };
   const bool is_true = abbreviates("true") || abbreviates("yes") || word == "on" || word == "1";
-  if (!is_true && !abbreviates("false") && !abbreviates("no") && word != "off" && word != "0") {
+  if (!is_true && !abbreviates("false") && !abbreviates("no") && word != "off" && word != "of" &&
+      word != "0") {
     throw_invalid_input(text, Type::kBoolean);
   }
   value = int64_t{is_true};
@@ -206,12 +208,16 @@ void prepare_text_source(std::string& text, Type source, const DeclaredType& dec
   if (source == Type::kInterval && target == Type::kTime)
     text = format_time_of_day(
         get_time_remainder(parse_interval(text).duration_us % kMicrosecondsPerDay, kMicrosecondsPerDay));
+  if (source == Type::kInet && is_text_type(target)) text = parse_network_address(text).format_with_prefix();
+  if (source == Type::kInet && target == Type::kCidr)
+    text = parse_network_address(text).get_network().format_with_prefix();
   if (source == Type::kJsonb || target == Type::kJsonb) {
     text = normalize_jsonb(text);
     if (source != Type::kJsonb) check_no_escaped_nul(text);
   }
   if (!is_zone_dependent(source, target)) return;
   if (source == Type::kTimestampTz) {
+    if (zone.is_utc() && is_datetime_type(target) && !text.starts_with(kYear10000Prefix)) return;
     text = format_local_timestamp(parse_datetime(text, source), zone);
     // The logs of earlier releases record this SQLSTATE.
     if (is_datetime_type(target) && (text.starts_with("10000") || text.ends_with("BC"))) {
@@ -343,6 +349,10 @@ void convert_value(Value& value, const DeclaredType& type) {
       return;
     case Type::kRecord:
       parse_record(get_text(value, type.type));
+      return;
+    case Type::kInet:
+    case Type::kCidr:
+      value = parse_network_address(get_text(value, type.type), type.type).format_value(type.type);
       return;
     case Type::kUuid:
       value = format_uuid(parse_uuid(get_text(value, type.type)));

@@ -91,8 +91,8 @@ void visit_block(const ImmutableFile& file, uint64_t offset, WriteVisitor visito
   read_block(file, reader, offset, visitor);
 }
 
-void visit_all_blocks(const ImmutableFile& file, WriteVisitor visitor) {
-  FileReader reader(file, FileReader::kSequentialPageCount);
+void visit_all_blocks(const ImmutableFile& file, WriteVisitor visitor, const ReadPacer& pace) {
+  FileReader reader(file, FileReader::kSequentialPageCount, pace);
   for (uint64_t offset = 0; offset < file.get_name().page_count * kFilePayloadBytes;)
     offset = read_block(file, reader, offset, visitor);
 }

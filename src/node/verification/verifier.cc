@@ -1,0 +1,172 @@
+#include "node/verification/verifier.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "base/metrics.h"
+#include "base/thread.h"
+#include "storage/damage_state.h"
+
+namespace quorate::node {
+namespace {
+
+using snapshot_protocol::StatePart;
+using storage::PageNumber;
+
+// Leaves the disk to the replay and the catch-up.
+constexpr Duration kFirstPassDelay = std::chrono::seconds(30);
+constexpr uint64_t kMinBytesPerSecond = 4 * kMiB;
+constexpr uint64_t kMaxBytesPerSecond = 200 * kMiB;
+constexpr PageNumber kPagesPerStep = 1024;
+constexpr Duration kRequestPollInterval = std::chrono::milliseconds(200);
+
+struct VerifierClosed : std::exception {};
+
+}  // namespace
+
+Verifier::Verifier(RpcEndpoint& rpc, execution::Replica& replica, PeerLister list_peers, Duration interval)
+    : rpc_(rpc),
+      replica_(replica),
+      list_peers_(std::move(list_peers)),
+      interval_(interval),
+      sampler_(
+          [this](NodeId id, SnapshotClient::Options options) {
+            return SnapshotClient(rpc_, id, std::move(options));
+          },
+          std::bind_front(&Verifier::wait_for, this)),
+      thread_(start_thread("verify", [this] {
+        try {
+          run_passes();
+        } catch (const VerifierClosed&) {
+          return;
+        }
+      })) {}
+
+Verifier::~Verifier() {
+  wakeup_.close();
+}
+
+void Verifier::request_comparison(const StatePart& part) {
+  requested_parts_.push(part);
+}
+
+// A pass over a large file can outlast the process, so it starts at a random page.
+void Verifier::run_passes() {
+  auto& pass_count = metrics::get_counter("quorate_verify_passes_total", "Passes over all pages and records");
+  for (TimePoint start_time = Clock::now() + std::min(kFirstPassDelay, interval_);; pass_count.Increment()) {
+    for (; Clock::now() < start_time; wait_for(kRequestPollInterval)) run_requested_comparisons();
+    start_time = Clock::now() + interval_;
+    const uint64_t step_count =
+        replica_.get_pages().get_file_bytes() / storage::kPageBytes / kPagesPerStep + 1;
+    const uint64_t first_step = std::random_device()();
+    const auto verify_steps = [&](uint64_t begin, uint64_t end) {
+      for (uint64_t step = begin; step < end; ++step) {
+        const auto number = static_cast<PageNumber>((first_step + step) % step_count * kPagesPerStep + 1);
+        verify_pages({number, number + kPagesPerStep}, /*asks_all_peers=*/false);
+        run_requested_comparisons();
+      }
+    };
+    const uint64_t record_step = std::random_device()() % step_count;
+    verify_steps(0, record_step);
+    verify_record_files();
+    verify_part(std::nullopt, /*asks_all_peers=*/false);
+    verify_steps(record_step, step_count);
+  }
+}
+
+void Verifier::verify_record_files() {
+  storage::RecordStore& records = replica_.get_record_store();
+  std::vector<std::filesystem::path> paths = records.list_data_files();
+  std::ranges::shuffle(paths, std::random_device());
+  for (const std::filesystem::path& path : paths) {
+    storage::run_tolerating_damage([&] {
+      records.verify_data_file(path, [this, rate = get_bytes_per_second()](size_t byte_count) {
+        wait_for(pacer_.add_bytes(byte_count, rate));
+      });
+    });
+  }
+}
+
+void Verifier::verify_pages(storage::PageRange range, bool asks_all_peers) {
+  for (PageNumber begin = std::max(range.begin, PageNumber{1});
+       begin < range.end && storage::get_page_offset(begin) < replica_.get_pages().get_file_bytes();
+       begin += kPagesPerStep) {
+    verify_part(storage::PageRange{begin, std::min(range.end, begin + kPagesPerStep)}, asks_all_peers);
+    wait_for(pacer_.add_bytes(kPagesPerStep * storage::kPageBytes, get_bytes_per_second()));
+  }
+}
+
+// Only a difference that two comparisons find counts. The second includes all peers.
+void Verifier::verify_part(const StatePart& part, bool asks_all_peers) {
+  std::vector<NodeId> ids = list_peers_();
+  if (ids.empty() && !part) return;
+  // A node may have copied its neighbor's wrong page, so the peer is a random one.
+  std::ranges::shuffle(ids, std::random_device());
+  ids.insert(ids.begin(), RpcEndpoint::kSelf);
+  const auto compare_nodes = [&](size_t node_count) {
+    return find_dissents(sampler_.collect_hashes(std::span(ids).first(std::min(node_count, ids.size())), part,
+                                                 get_bytes_per_second()),
+                         part);
+  };
+  const std::map<NodeId, Dissent> first_dissents = compare_nodes(asks_all_peers ? ids.size() : 2);
+  if (!first_dissents.contains(RpcEndpoint::kSelf)) return;
+  for (const auto& [id, dissent] : compare_nodes(ids.size())) {
+    if (id == RpcEndpoint::kSelf) {
+      report_dissent(dissent, first_dissents.at(id));
+    } else if (!asks_all_peers) {
+      SnapshotClient(rpc_, id, {}).send_request(snapshot_protocol::StartVerification{part});
+    }
+  }
+}
+
+void Verifier::report_dissent(const Dissent& dissent, const Dissent& earlier_dissent) {
+  storage::PageSet pages;
+  storage::PageSet outvoted_pages;
+  for (const PageNumber number : dissent.pages.list_pages()) {
+    if (!earlier_dissent.pages.contains(number)) continue;
+    (dissent.outvoted_pages.contains(number) ? outvoted_pages : pages).insert(number);
+  }
+  if (!outvoted_pages.is_empty()) {
+    spdlog::error("this node's data is damaged: {} pages from page {} on differ from those of most nodes",
+                  outvoted_pages.get_page_count(), *outvoted_pages.find_at_or_after(0));
+    storage::report_differing_pages(outvoted_pages);
+  }
+  if (dissent.has_outvoted_records) {
+    storage::report_damage(CorruptionError(
+        fmt::format("its {} differ from those of most nodes", fmt::join(dissent.record_parts, " and "))));
+  } else if (!pages.is_empty() || !dissent.record_parts.empty()) {
+    storage::count_damage();
+    spdlog::error(
+        "the nodes differ in {}, and no version has a majority; run `quorate verify`",
+        pages.is_empty() ? dissent.record_parts.front() : fmt::format("page {}", *pages.find_at_or_after(0)));
+  }
+}
+
+void Verifier::run_requested_comparisons() {
+  std::vector<StatePart> compared_parts;
+  for (const StatePart& part : requested_parts_.take_all()) {
+    if (std::ranges::count(compared_parts, part) != 0) continue;
+    compared_parts.push_back(part);
+    if (part) {
+      verify_pages(*part, /*asks_all_peers=*/true);
+    } else {
+      verify_part(part, /*asks_all_peers=*/true);
+    }
+  }
+}
+
+// The request IDs are read twice: for their checksums, and for the comparison.
+uint64_t Verifier::get_bytes_per_second() const {
+  const uint64_t pass_bytes =
+      replica_.get_pages().get_file_bytes() + 2 * replica_.get_record_store().get_request_bytes();
+  return std::clamp<uint64_t>(pass_bytes / std::chrono::ceil<std::chrono::seconds>(interval_).count(),
+                              kMinBytesPerSecond, kMaxBytesPerSecond);
+}
+
+void Verifier::wait_for(Duration duration) {
+  if (!wakeup_.wait(duration)) throw VerifierClosed();
+}
+
+}  // namespace quorate::node
