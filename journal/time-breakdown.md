@@ -73,6 +73,42 @@ Two shorter runs, with right answers, separate the causes.
 - **Execution misses the processor's caches.** It takes three times as long as on one idle machine. `find_page`, `search_index_page` and `find_version` lead the profile, in the worker and again in the loader.
 - **Overload is unfair.** The master's site got 10,400 commands a second, and the others 7,100 and 5,200, with waits of 30 s.
 
-## Second run: a3f60c7d
+## Second run: 69fed856
 
-The question is whether deferred write-back, pages listed for followers and execution in groups remove those waits on the same kind of machines, and what limits them next.
+The question was whether deferred write-back, pages listed for followers and execution in groups remove those waits, and what limits the cluster next.
+A first attempt, at a3f60c7d, ended when every node crashed in CRoaring within 45 s. The build had no link-time optimization, and slots beyond 3 GiB were in memory, with one real disk access each.
+**These were other machines,** with newer processors and faster disks, so the two runs do not show the gain of the changes alone.
+
+**The rate was held for 450 s, and the latency missed.** Then the journal of pages reached its bound, and the cluster fell behind. At 555 s the disks were full, with 10.8 GB in that journal,
+and all nodes failed. So the answers of this run were not checked either. The table covers seconds 40 to 390.
+
+| | master a1 | a2 | b1 | b2 | c1 | c2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| a client's write at this node, ms: p50; p99 | 50; 180 | 60; 1,000 | 60; 330 | 60; 180 | 80; 290 | 80; 600 |
+| the master's queue | 1.4; 100 | | | | | |
+| its execution; then the wait for a batch | 0.025; 0.35, and 1; 3 | | | | | |
+| from a batch's arrival to the vote | 1; 8 | 24; 1,000 | 12; 290 | 11; 60 | 13; 180 | 5; 500 |
+| of which a flush, which runs beside the replay | 0.35; 3 | 1; 6.5 | 0.5; 4 | 0.5; 3 | 0.5; 4 | 0.35; 3 |
+| from a batch to its commit | 42; 80 | | | | | |
+| 8 CPUs: busy; stolen; idle | 4.8; 0.1; 3.0 | 4.4; 1.3; 2.2 | 4.4; 0.5; 2.9 | 4.5; 0.1; 3.3 | 4.4; 0.6; 2.9 | 3.4; 0.2; 4.2 |
+| CPUs of execution or replay: running; waiting for one | 1.9; 0.6 | 1.9; 0.5 | 1.8; 0.4 | 1.9; 0.3 | 1.8; 0.4 | 1.4; 0.1 |
+| of the page loader | 0.5; 0.2 | 0.5; 0.2 | 0.5; 0.2 | 0.5; 0.1 | 0.5; 0.2 | 0.4; 0.1 |
+| of the front end | 0.3; 0.4 | 0.4; 0.7 | 0.4; 0.6 | 0.4; 0.4 | 0.4; 0.6 | 0.3; 0.2 |
+| of the network thread | 0.3; 0.3 | 0.2; 0.3 | 0.2; 0.2 | 0.2; 0.2 | 0.2; 0.2 | 0.2; 0.1 |
+| MB/s to peers | 25 | 3 | 11 | 3 | 11 | 3 |
+| disk: share of the time with a request; mean read, ms | 61%; 0.39 | 69%; 0.71 | 58%; 0.51 | 55%; 0.49 | 60%; 0.58 | 50%; 0.46 |
+
+In the median second, clients in the master's site saw a p50 of 50 ms and a p99 of 80, which is **three and five times the limit**. In the far site they saw 77 and 108, on a limit of about 46.
+
+- **The time is in the followers' replay:** 12 ms for half of them and 24 ms for the last, which has the most stolen time. A near quorum needs all three near followers. So the last of them decides, or the far site does, after 40 ms.
+- **Threads wait for a CPU while two to four are idle.** Three followers had reserved four CPUs for their workers, which left the tunnel, the interrupts and all other threads on the rest.
+- **CPU time is no longer the limit.** An entry takes 32 to 44 µs of execution.
+
+### Faults
+
+A further run of 150 s on those machines had right answers. Its master was b2, which reached only 35,000 to 38,000 entries a second with two CPUs idle, and c2 now had 4.5 CPUs stolen.
+
+| fault | result | where the time went |
+| --- | --- | --- |
+| the master's site is cut off | no commit for 18 s; the target is 1 s | The election took 0.65 s. The four remaining voters are all needed, and c2 was 490,000 entries behind. Nothing slows a master for a voter that it does not need yet. |
+| SIGKILL of all nodes, of which four return | writes resume 17 s after their start; the target is 15 s | The replay took 8 s on c1, 13 s on a2 and 14 s on a1. The last had more work: 814,000 entries against 361,000 and 456,000, since its checkpoint was older. |
