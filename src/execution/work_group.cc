@@ -1,7 +1,5 @@
 #include "execution/work_group.h"
 
-#include <bitset>
-
 #include "base/check.h"
 #include "base/cpu/cache_prefetch.h"
 #include "sql/direct/descent_group.h"
@@ -17,6 +15,10 @@ constexpr Duration kTargetGroupDuration = std::chrono::microseconds(300);
 // The memory of a decoded work stays with the thread, for the next one.
 constexpr size_t kMaxWorkBytes = 2 * kKiB;
 
+bool is_encoded_job(std::string_view encoded_work) {
+  return encoded_work[0] == boost::mp11::mp_find<Work, RunJob>::value;
+}
+
 }  // namespace
 
 struct WorkGroup::State {
@@ -26,38 +28,45 @@ struct WorkGroup::State {
   }
 
   bool is_in_use = false;
-  std::array<Work, kMaxSize> works;
-  std::bitset<kMaxSize> is_decoded;
+  std::array<const Work*, kMaxSize> works{};
+  // Apart, so that a job does not free the buffers that the next command in its position would reuse.
+  std::array<Work, kMaxSize> jobs;
+  std::array<Work, kMaxSize> other_works;
+  std::array<sql::JobCall, kMaxSize> job_calls;
   // Of the statements, in order. A run of equal statements has one element.
   std::vector<std::shared_ptr<const sql::StatementAccesses>> accesses;
   const sql::Statement* last_statement = nullptr;
   sql::direct::DescentGroup descents;
-  std::span<const sql::direct::DescentGroup::WrittenLeaf> unqueued_leaves;
+  std::span<const sql::direct::DescentGroup::WholeLeaf> unqueued_leaves;
 };
 
 size_t WorkGroup::get_target_size(Duration task_time) {
   return std::clamp<size_t>(kTargetGroupDuration / std::max(task_time, Duration{1}), 1, kMaxSize);
 }
 
-WorkGroup::WorkGroup(Replica& replica, std::span<const std::string_view> encoded_works, bool reads_records)
-    : replica_(replica), reads_records_(reads_records), state_(State::get_local()) {
+WorkGroup::WorkGroup(Replica& replica, const EncodedWorks& encoded_works)
+    : replica_(replica), state_(State::get_local()) {
   QUORATE_CHECK(!state_.is_in_use && encoded_works.size() <= kMaxSize);
-  state_.is_decoded.reset();
+  state_.works = {};
   state_.accesses.clear();
   state_.last_statement = nullptr;
   // Another core has written them.
-  for (const std::string_view work : encoded_works)
-    prefetch_bytes(work.data(), std::min(work.size(), kMaxWorkBytes));
+  for (const auto& [work, inputs] : encoded_works) prefetch_bytes(work.data(), std::min(work.size(), kMaxWorkBytes));
   for (uint32_t position = 0; position < encoded_works.size(); ++position) {
-    if (encoded_works[position].empty() || encoded_works[position].size() > kMaxWorkBytes) continue;
+    const auto& [encoded_work, inputs] = encoded_works[position];
+    if (encoded_work.empty() || encoded_work.size() > kMaxWorkBytes) continue;
     try {
-      decode_into(encoded_works[position], state_.works[position]);
-    } catch (const DecodeError&) {
-      continue;
+      if (is_encoded_job(encoded_work)) {
+        const auto& job = std::get<RunJob>(state_.jobs[position] = decode<Work>(encoded_work));
+        state_.works[position] = &state_.jobs[position];
+        prefetch_job(job.job_id, position, inputs);
+        continue;
+      }
+      decode_into(encoded_work, state_.other_works[position]);
+      state_.works[position] = &state_.other_works[position];
+      if (const auto* command = std::get_if<sql::Command>(state_.works[position])) prefetch_command(*command, position, !inputs);
+    } catch (const DecodeError&) {  // NOLINT(bugprone-empty-catch): the execution reports it.
     }
-    state_.is_decoded.set(position);
-    if (const auto* command = std::get_if<sql::Command>(&state_.works[position]))
-      prefetch_command(*command, position);
   }
   state_.unqueued_leaves =
       state_.descents.descend_trees(replica_.get_pages(), [&](std::span<const storage::PageNumber> numbers) {
@@ -70,7 +79,7 @@ WorkGroup::~WorkGroup() {
   state_.is_in_use = false;
 }
 
-void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position) {
+void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position, bool reads_records) {
   for (const sql::Statement& statement : command.statements) {
     const sql::Statement* const previous = std::exchange(state_.last_statement, &statement);
     if (previous == nullptr || previous->text != statement.text)
@@ -81,10 +90,24 @@ void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position)
       state_.descents.add_seek(seek, statement.parameters, position);
     if (const std::string key = accesses->find_request_key(command.user, statement.parameters);
         !key.empty()) {
-      replica_.get_record_store().prefetch_record(key, reads_records_);
+      replica_.get_record_store().prefetch_record(key, reads_records);
       replica_.get_conflicts().prefetch_resource(make_record_resource(key));
     }
   }
+}
+
+void WorkGroup::prefetch_job(int64_t job_id, uint32_t position, std::optional<std::string_view> inputs) {
+  if (inputs && inputs->size() > kMaxWorkBytes) return;
+  // A job first reads its own record.
+  const std::optional<std::string> record =
+      inputs ? Decoder(*inputs).read<std::optional<std::string>>()
+             : replica_.get_record_store().find_buffered_record(sql::make_pending_job_key(job_id));
+  if (!record || record->size() > kMaxWorkBytes) return;
+  const sql::JobCall& call = state_.job_calls[position] = sql::decode_job(*record).call;
+  state_.last_statement = nullptr;
+  const auto& accesses = state_.accesses.emplace_back(get_thread_executor().find_job_accesses(call.procedure));
+  if (accesses == nullptr) return;
+  for (const sql::direct::SeekTemplate& seek : accesses->seeks) state_.descents.add_seek(seek, call.arguments, position);
 }
 
 const Work* WorkGroup::start_work(size_t position) {
@@ -98,7 +121,7 @@ const Work* WorkGroup::start_work(size_t position) {
   queue_leaves_through(position);
   queue.prefetch_all();
   queue_leaves_through(position + 1);
-  return state_.is_decoded[position] ? &state_.works[position] : nullptr;
+  return state_.works[position];
 }
 
 }  // namespace quorate::execution

@@ -14,8 +14,14 @@ class WorkGroup {
   // The size with which a group of tasks that take `task_time` each delays no other worker for long.
   static size_t get_target_size(Duration task_time);
 
-  // `encoded_works` has at most kMaxSize elements. Followers take records from the log, and so read none.
-  WorkGroup(Replica& replica, std::span<const std::string_view> encoded_works, bool reads_records);
+  struct EncodedWork {
+    std::string_view work;
+    std::optional<std::string_view> inputs;  // On a follower, which takes records from these.
+  };
+  using EncodedWorks = absl::InlinedVector<EncodedWork, kMaxSize>;
+
+  // `encoded_works` has at most kMaxSize elements.
+  WorkGroup(Replica& replica, const EncodedWorks& encoded_works);
   WorkGroup(const WorkGroup&) = delete;
   ~WorkGroup();
 
@@ -26,10 +32,10 @@ class WorkGroup {
  private:
   struct State;
 
-  void prefetch_command(const sql::Command& command, uint32_t position);
+  void prefetch_command(const sql::Command& command, uint32_t position, bool reads_records);
+  void prefetch_job(int64_t job_id, uint32_t position, std::optional<std::string_view> inputs);
 
   Replica& replica_;
-  const bool reads_records_;
   State& state_;
 };
 

@@ -190,7 +190,7 @@ bool PlanCache::should_cache(const StatementPlan& plan) {
 }
 
 std::shared_ptr<ProcedurePlan> PlanCache::get_procedure_plan(SchemaCache& schema, const std::string& name) {
-  if (auto plan = procedures_.find_entry({name, get_session_time_zone()})) return plan;
+  if (auto plan = find_procedure_plan(name)) return plan;
   trim_plans();
   auto plan = std::make_shared<ProcedurePlan>(schema.get_procedure(name), &byte_count_);
   procedures_.insert_entry(plan);

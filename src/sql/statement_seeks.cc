@@ -8,6 +8,9 @@ namespace {
 
 using direct::SeekTemplate;
 
+// The analysis takes about as long as this many runs save.
+constexpr uint64_t kRunCountBeforeAnalysis = 32;
+
 // Passes each field that is a parameter to `substitute`, and cuts the key off where that returns false.
 void substitute_parameters(std::vector<SeekTemplate>& seeks, auto substitute) {
   for (SeekTemplate& seek : seeks) {
@@ -35,12 +38,16 @@ std::string StatementAccesses::find_request_key(const std::string& user,
 
 void count_successful_run(TransactionContext& context, PlanCache& plans, StatementPlan& plan,
                           const Statement& statement) {
-  // The analysis takes about as long as this many runs save.
-  constexpr uint64_t kRunCountBeforeAnalysis = 32;
-  if (++plan.successful_run_count != kRunCountBeforeAnalysis) return;
+  if (++plan.learned.successful_run_count != kRunCountBeforeAnalysis) return;
   const std::optional<Operand>& request_id = plan.get_parsed().request_id;
-  plan.accesses = std::make_shared<const StatementAccesses>(list_statement_seeks(context, plans, statement),
+  plan.learned.accesses = std::make_shared<const StatementAccesses>(list_statement_seeks(context, plans, statement),
                                                             request_id ? request_id->parameter_number : 0);
+}
+
+void count_successful_job(TransactionContext& context, PlanCache& plans, ProcedurePlan& plan) {
+  if (++plan.learned.successful_run_count != kRunCountBeforeAnalysis) return;
+  plan.learned.accesses =
+      std::make_shared<const StatementAccesses>(list_procedure_seeks(context, plans, plan.get_details().name));
 }
 
 std::vector<SeekTemplate> list_statement_seeks(TransactionContext& context, PlanCache& plans,

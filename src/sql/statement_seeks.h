@@ -15,8 +15,8 @@ struct StatementAccesses {
   uint32_t request_id_number = 0;  // Of the parameter that is its request ID, or 0.
 };
 
-// Sets StatementPlan::accesses of a frequent statement. Call after it has run in a command, and was not a
-// retry.
+// These set the accesses of a frequent plan. Call them after it has run, and so has been compiled.
+void count_successful_job(TransactionContext& context, PlanCache& plans, ProcedurePlan& plan);
 void count_successful_run(TransactionContext& context, PlanCache& plans, StatementPlan& plan,
                           const Statement& statement);
 

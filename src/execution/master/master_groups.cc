@@ -28,9 +28,9 @@ bool Master::run_task() {
   if (group.members.empty()) return false;
   absl::Cleanup unlist_after_exception = [&] { use_scheduler([&] { std::erase(groups_, &group); }); };
 
-  absl::InlinedVector<std::string_view, WorkGroup::kMaxSize> encoded_works;
-  for (const TaskGroup::Member& member : group.members) encoded_works.push_back(*member.work);
-  WorkGroup works(replica_, encoded_works, /*reads_records=*/true);
+  WorkGroup::EncodedWorks encoded_works;
+  for (const TaskGroup::Member& member : group.members) encoded_works.push_back({*member.work});
+  WorkGroup works(replica_, encoded_works);
   // Alone, a worker sequences each attempt at once, so that it cannot conflict with the next. Beside others,
   // that would move dozens of cache lines between cores for each task.
   run_members(group, works, /*defers_sequencing=*/has_other_workers && group.members.size() > 1, now);

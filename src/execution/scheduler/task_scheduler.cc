@@ -316,8 +316,13 @@ void TaskScheduler::adapt_concurrency(bool has_conflicted) {
   const uint64_t conflict_count = std::exchange(recent_conflict_count_, 0);
   if (conflict_count > kAttemptsPerAdaptation * 2 / 5) {
     concurrency_ = std::max<size_t>(concurrency_ / 2, 1);
+    probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+    last_adaptation_count_ = attempt_count_;
   } else if (conflict_count < kAttemptsPerAdaptation / 4 &&
-             attempt_count_ / kAttemptsPerAdaptation % 4 == 0) {
+             attempt_count_ - last_adaptation_count_ >= probe_interval_) {
+    // The last probe has not been taken back.
+    if (concurrency_ > 1) probe_interval_ = kMinProbeInterval;
+    last_adaptation_count_ = attempt_count_;
     concurrency_ = std::min(concurrency_ + 1, options_.max_concurrency);
   }
 }

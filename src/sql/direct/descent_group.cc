@@ -40,9 +40,9 @@ void DescentGroup::add_seek(const SeekTemplate& seek, std::span<const Value> par
   if (!seek.order.is_table() || descent.fields[0].is_integer()) descents_.push_back(descent);
 }
 
-std::span<const DescentGroup::WrittenLeaf> DescentGroup::descend_trees(
+std::span<const DescentGroup::WholeLeaf> DescentGroup::descend_trees(
     storage::PageStore& store, absl::FunctionRef<void(std::span<const PageNumber>)> on_level) {
-  written_leaves_.clear();
+  whole_leaves_.clear();
   if (descents_.empty()) return {};
   const absl::Cleanup forget_descents = [&] {
     descents_.clear();
@@ -60,23 +60,24 @@ std::span<const DescentGroup::WrittenLeaf> DescentGroup::descend_trees(
       pages_.resize(numbers_.size());
       store.find_newest_pages(numbers_, pages_);
       on_level(numbers_);
-      search_level();
+      search_level(store);
     }
   } catch (const Fallback&) {  // NOLINT(bugprone-empty-catch): a root may have been freed since the plan.
   }
-  std::ranges::sort(written_leaves_, {}, &WrittenLeaf::tag);
-  return written_leaves_;
+  std::ranges::sort(whole_leaves_, {}, &WholeLeaf::tag);
+  return whole_leaves_;
 }
 
-void DescentGroup::search_level() {
+void DescentGroup::search_level(storage::PageStore& store) {
   searches_.clear();
   for (size_t index = 0; index < pages_.size(); ++index) {
     const auto* const page = reinterpret_cast<const uint8_t*>(pages_[index]);
     if (page == nullptr) continue;
     const Descent& descent = *active_[index];
     const SeekTemplate& seek = *descent.seek;
-    if (seek.is_write && is_leaf(page)) {
-      written_leaves_.push_back({descent.tag, page});
+    if ((seek.is_write || seek.is_range) && is_leaf(page)) {
+      if (seek.is_write) store.prefetch_for_replacement(*pages_[index]);
+      whole_leaves_.push_back({descent.tag, page});
       continue;
     }
     active_[searches_.size()] = &descent;

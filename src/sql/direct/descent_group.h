@@ -12,7 +12,7 @@ namespace quorate::sql::direct {
 // reads only cached pages, in their newest versions. Not thread-safe.
 class DescentGroup {
  public:
-  struct WrittenLeaf {
+  struct WholeLeaf {
     uint32_t tag = 0;
     const void* contents = nullptr;  // Only for a prefetch: the version may have been freed.
   };
@@ -20,9 +20,9 @@ class DescentGroup {
   // `seek` and `parameters` must stay valid until descend_trees returns.
   void add_seek(const SeekTemplate& seek, std::span<const Value> parameters, uint32_t tag);
   // Runs and forgets the added searches, and calls `on_level` with the pages of each level. Returns the
-  // leaves that will be copied, of which it has loaded only the header, ordered by tag. They stay valid until
+  // leaves that will be copied or scanned, of which it has loaded only the header, ordered by tag. They stay valid until
   // the next call.
-  std::span<const WrittenLeaf> descend_trees(storage::PageStore& store,
+  std::span<const WholeLeaf> descend_trees(storage::PageStore& store,
                                              absl::FunctionRef<void(std::span<const PageNumber>)> on_level);
 
  private:
@@ -36,11 +36,11 @@ class DescentGroup {
   };
 
   // Replaces `numbers_` by the pages of the next level.
-  void search_level();
+  void search_level(storage::PageStore& store);
 
   std::vector<Descent> descents_;
   std::vector<std::vector<Value>> converted_keys_;  // They back some of the fields.
-  std::vector<WrittenLeaf> written_leaves_;
+  std::vector<WholeLeaf> whole_leaves_;
   // These have an element for each descent that has not ended.
   std::vector<const Descent*> active_;
   std::vector<PageNumber> numbers_;

@@ -2,8 +2,8 @@
 
 #include <array>
 
+#include "base/cpu/cache_prefetch.h"
 #include "storage/pages/page.h"
-#include "storage/pages/thread_sharded.h"
 
 namespace quorate::storage {
 
@@ -28,9 +28,7 @@ class PagePrefetchQueue {
     if (next_ == end_) return;
     const char* const bytes = pages_[next_ / kStepsPerPage % kCapacity] + next_ % kStepsPerPage * kStepBytes;
     ++next_;
-#pragma GCC unroll 64
-    for (size_t offset = 0; offset < kStepBytes; offset += kCacheLineBytes)
-      __builtin_prefetch(bytes + offset, /*rw=*/0, /*locality=*/2);
+    prefetch_transient_block<kStepBytes>(bytes);
   }
   void prefetch_all() {
     while (next_ != end_) prefetch_step();

@@ -14,9 +14,7 @@ uint8_t* get_bytes(const PageBytes& page) {
 // A free buffer has left the CPU's caches. Its misses then overlap the work before the next copy.
 void prefetch_next_buffer() {
   const PageBuffer buffer = allocate_page_buffer();  // The pool returns the buffer that it got last.
-#pragma GCC unroll 64
-  for (size_t offset = 0; offset < kPageBytes; offset += kCacheLineBytes)
-    __builtin_prefetch(&(*buffer)[offset]);
+  prefetch_transient_block<kPageBytes>(buffer.get());
 }
 
 }  // namespace
