@@ -129,10 +129,6 @@ class TableCopier {
 
   // Returns the size of the row.
   size_t convert_row(const std::vector<sql::DeclaredType>& types) {
-    if (has_rowid_ && std::get<int64_t>(row_[0]) == std::numeric_limits<int64_t>::max()) {
-      throw ConfigError(
-          "after the largest rowid, SQLite would assign random ones, which differ between nodes");
-    }
     size_t byte_count = 0;
     for (size_t index = 0; index < row_.size(); ++index) {
       try {

@@ -59,6 +59,22 @@ def test_imported_sqlite_file_seeds_a_cluster(deploy, tmp_path, pragmas):
         node.query("DELETE FROM orders")
 
 
+def test_largest_key_survives_an_export_and_an_import(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT);"
+                              "INSERT INTO t VALUES (9223372036854775807, 'last')")
+    deployment.run_command("export", "--output", tmp_path / "app.sqlite")
+    run_shell(tmp_path / "app.sqlite",
+              "CREATE TABLE u (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO u SELECT * FROM t")
+    run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    node.query("INSERT INTO t VALUES (1, 'first')")
+    assert node.query("SELECT id FROM t ORDER BY id") == [(1,), (2**63 - 1,)]
+    with expect_sqlstate("22003"):
+        node.query("INSERT INTO u (note) VALUES ('assigned')")
+
+
 @pytest.mark.parametrize("definition, value, expected_message", [
     ("INTEGER", "'n/a'", 'rowid 1 of table "t": column "c"'),
     ("INTEGER", "1.5", 'column "c"'),
@@ -72,7 +88,6 @@ def test_imported_sqlite_file_seeds_a_cluster(deploy, tmp_path, pragmas):
     ("TEXT", "CAST(x'ff' AS TEXT)", 'column "c"'),
     ("BOOLEAN", "2", 'column "c"'),
     ("TEXT PRIMARY KEY ON CONFLICT IGNORE", "NULL", "NOT NULL"),
-    ("INTEGER PRIMARY KEY", "9223372036854775807", "largest rowid"),
     ("INTEGER REFERENCES t (k), k UNIQUE", "1, 2", "foreign key"),
     ("NUMERIC, half AS (c / 2)", "7", 'rowid 1 of table "t": generated column "half"'),
     ("NUMERIC, half REAL AS (c / 2) STORED", "7000000001", 'generated column "half"'),
