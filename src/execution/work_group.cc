@@ -11,6 +11,9 @@
 namespace quorate::execution {
 namespace {
 
+// In all groups together. They cannot see each other's writes, so their conflicts grow with this count.
+constexpr size_t kMaxConcurrentTaskCount = 24;
+// A longer group would delay the tasks at its end, which another worker could run.
 constexpr Duration kTargetGroupDuration = std::chrono::microseconds(300);
 // The memory of a decoded work stays with the thread, for the next one.
 constexpr size_t kMaxWorkBytes = 2 * kKiB;
@@ -40,8 +43,10 @@ struct WorkGroup::State {
   std::span<const sql::direct::DescentGroup::WholeLeaf> unqueued_leaves;
 };
 
-size_t WorkGroup::get_target_size(Duration task_time) {
-  return std::clamp<size_t>(kTargetGroupDuration / std::max(task_time, Duration{1}), 1, kMaxSize);
+size_t WorkGroup::get_target_size(Duration task_time, size_t worker_count) {
+  const size_t size = std::min<size_t>(kTargetGroupDuration / std::max(task_time, Duration{1}),
+                                       kMaxConcurrentTaskCount / std::max<size_t>(worker_count, 1));
+  return std::clamp<size_t>(size, 1, kMaxSize);
 }
 
 WorkGroup::WorkGroup(Replica& replica, const EncodedWorks& encoded_works)

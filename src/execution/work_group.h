@@ -11,8 +11,8 @@ class WorkGroup {
  public:
   static constexpr size_t kMaxSize = 16;
 
-  // The size with which a group of tasks that take `task_time` each delays no other worker for long.
-  static size_t get_target_size(Duration task_time);
+  // For tasks that take `task_time` each, on `worker_count` workers.
+  static size_t get_target_size(Duration task_time, size_t worker_count);
 
   struct EncodedWork {
     std::string_view work;

@@ -1,6 +1,7 @@
 #include "sql/plain_arguments.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "dialect/functions/text.h"
 
@@ -30,6 +31,14 @@ bool is_in_range(int64_t integer, Type type) {
 
 }  // namespace
 
+std::optional<int64_t> parse_shortest_integer(std::string_view text) {
+  int64_t integer = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
+  if (error != std::errc() || end != text.end() || (text[text[0] == '-' ? 1 : 0] == '0' && text.size() > 1))
+    return std::nullopt;
+  return integer;
+}
+
 bool is_option_parameter(const ParsedStatement& parsed, size_t number) {
   return (parsed.request_id && parsed.request_id->parameter_number == number) ||
          (parsed.priority && parsed.priority->parameter_number == number);
@@ -57,15 +66,20 @@ PlainArguments::PlainArguments(const ParsedStatement& parsed, const Translation&
 }
 
 std::optional<std::span<const Value>> PlainArguments::view_arguments(std::span<const Value> parameters,
-                                                                     size_t max_bytes) const {
+                                                                     size_t max_bytes, std::vector<Value>& buffer) const {
   if (!types_) return std::nullopt;
   size_t byte_count = types_->size() * kMaxIntegerTextBytes;
+  bool has_integer_text = false;
   for (size_t index = 0; index < types_->size(); ++index) {
     if (const auto* integer = std::get_if<int64_t>(&parameters[index])) {
       if (!is_in_range(*integer, (*types_)[index])) return std::nullopt;
     } else if (const auto* text = std::get_if<std::string>(&parameters[index])) {
+      if ((*types_)[index] != Type::kText) {
+        has_integer_text = true;
+        continue;
+      }
       byte_count += text->size();
-      if ((*types_)[index] != Type::kText || byte_count > max_bytes) return std::nullopt;
+      if (byte_count > max_bytes) return std::nullopt;
       try {
         check_utf8(*text);
       } catch (const SqlException&) {
@@ -75,7 +89,21 @@ std::optional<std::span<const Value>> PlainArguments::view_arguments(std::span<c
       return std::nullopt;
     }
   }
-  return byte_count <= max_bytes ? std::optional(parameters.first(types_->size())) : std::nullopt;
+  if (byte_count > max_bytes) return std::nullopt;
+  if (!has_integer_text) return parameters.first(types_->size());
+
+  buffer.resize(types_->size());
+  for (size_t index = 0; index < buffer.size(); ++index) {
+    const auto* text = (*types_)[index] != Type::kText ? std::get_if<std::string>(&parameters[index]) : nullptr;
+    if (text == nullptr) {
+      buffer[index] = parameters[index];
+      continue;
+    }
+    const std::optional<int64_t> integer = parse_shortest_integer(*text);
+    if (!integer || !is_in_range(*integer, (*types_)[index])) return std::nullopt;
+    buffer[index] = *integer;
+  }
+  return buffer;
 }
 
 }  // namespace quorate::sql

@@ -6,7 +6,7 @@
 namespace quorate::sql {
 namespace {
 
-// An integer as text needs a conversion, so each retry takes the other way to its fingerprints.
+// An integer as padded text needs a conversion, so each retry takes the other way to its fingerprints.
 TEST(PlainArgumentsTest, GiveTheFingerprintsOfConvertedArguments) {
   TestDatabase database;
   database.run_all(
@@ -15,7 +15,7 @@ TEST(PlainArgumentsTest, GiveTheFingerprintsOfConvertedArguments) {
   int request_count = 0;
   for (const char* text :
        {"CALL add($1, $2) WITH (request_id = $3)", "INSERT INTO t VALUES ($1, $2) WITH (request_id = $3)"}) {
-    for (const auto& [first, retry] : {std::pair<Value, Value>(7, " 7"), {" 7", 7}, {7, "7"}}) {
+    for (const auto& [first, retry] : {std::pair<Value, Value>(7, " 7"), {" 7", 7}, {7, "7"}, {"7", " 7"}, {"07", "7"}, {"-0", "0"}, {"0", "-0"}, {"-7", -7}}) {
       const std::string id = fmt::to_string(++request_count);
       const std::string outcome = database.run(text, {first, "note", id});
       EXPECT_EQ(database.run(text, {retry, "note", id}), outcome);
@@ -24,6 +24,9 @@ TEST(PlainArgumentsTest, GiveTheFingerprintsOfConvertedArguments) {
     }
   }
   EXPECT_EQ(database.run("CALL add($1, $2)", {int64_t{1} << 31, "note"}), sqlstate::kNumericValueOutOfRange);
+  EXPECT_EQ(database.run("CALL add($1, $2)", {"2147483648", "note"}), sqlstate::kNumericValueOutOfRange);
+  for (const char* text : {"", "-", "7x"})
+    EXPECT_EQ(database.run("CALL add($1, $2)", {text, "note"}), sqlstate::kInvalidTextRepresentation);
   EXPECT_EQ(database.run("CALL add($1, $2)", {1, "\xff"}), sqlstate::kCharacterNotInRepertoire);
 }
 

@@ -10,8 +10,6 @@ using enum TaskGroup::State;
 // A group gives its other tasks back once one has taken the first of these, or all together the second.
 constexpr Duration kMaxGroupedTaskDuration = std::chrono::microseconds(500);
 constexpr Duration kMaxGroupDuration = std::chrono::milliseconds(1);
-constexpr size_t kMaxGroupedTaskCount =
-    CommandQueue::kMaxRunningCounts[static_cast<size_t>(Priority::kNormal)];
 
 }  // namespace
 
@@ -40,9 +38,7 @@ bool Master::run_task() {
 }
 
 void Master::take_tasks(TaskGroup& group, TimePoint now) {
-  const size_t max_count =
-      std::min(WorkGroup::get_target_size(workers_.get_mean_task_time()),
-               std::max<size_t>(kMaxGroupedTaskCount / std::max<size_t>(workers_.get_active_count(), 1), 1));
+  const size_t max_count = WorkGroup::get_target_size(workers_.get_mean_task_time(), workers_.get_active_count());
   while (group.members.size() < max_count) {
     const std::optional<Run> run = scheduler_.start_task(now);
     if (!run) break;

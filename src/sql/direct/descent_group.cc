@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/direct/btree_path.h"
+#include "sql/plain_arguments.h"
 
 namespace quorate::sql::direct {
 namespace {
@@ -11,9 +12,13 @@ constexpr size_t kMaxDescentCount = 256;
 // Converting a larger value would take longer than the misses.
 constexpr size_t kMaxFieldBytes = 256;
 
-bool is_stored_form(const Datum& value, Type type) {
-  if (value.is_integer()) return type == Type::kInt8 || type == Type::kInt4 || type == Type::kInt2;
-  return value.is_text() && (type == Type::kText || type == Type::kVarchar);
+// Returns false if `value` needs bind_seek to get its stored form.
+bool try_convert_in_place(Datum& value, Type type) {
+  if (type != Type::kInt8 && type != Type::kInt4 && type != Type::kInt2)
+    return type == Type::kUnknown || (value.is_text() && (type == Type::kText || type == Type::kVarchar));
+  if (const auto integer = value.is_text() ? parse_shortest_integer(value.get_bytes()) : std::nullopt)
+    value = make_integer_datum(*integer);
+  return value.is_integer();
 }
 
 }  // namespace
@@ -28,8 +33,7 @@ void DescentGroup::add_seek(const SeekTemplate& seek, std::span<const Value> par
                                                                  : parameters[operand.parameter_number - 1]);
     if (value.size > kMaxFieldBytes) return;
     if (descent.field_count == kMaxFieldCount) continue;
-    descent.fields[descent.field_count++] = value;
-    needs_conversion |= type != Type::kUnknown && !is_stored_form(value, type);
+    needs_conversion |= !try_convert_in_place(descent.fields[descent.field_count++] = value, type);
   }
   if (needs_conversion) {
     const std::vector<Value>& key = converted_keys_.emplace_back(bind_seek(seek, parameters));
