@@ -9,13 +9,18 @@ namespace quorate::execution {
 class BatchPrefetch {
  public:
   // Batches are loaded this many entries ahead of the first one that has not started.
-  static constexpr uint64_t kLookaheadEntryCount = 1024;
+  static constexpr uint64_t kLookaheadEntryCount = 4096;
 
-  // Does nothing if it has been called before.
-  void start(Replica& replica, const Batch& batch, const CallbackGuard& on_complete) {
-    if (!std::exchange(has_started_, true))
-      ticket_ = replica.get_prefetcher().prefetch_batch(batch, replica.get_layout_id(),
-                                                        on_complete.make_callback());
+  bool has_started() const { return has_started_; }
+  // `distance` is the count of entries before `batch` that have not started.
+  void start(Replica& replica, const Batch& batch, uint64_t distance, const CallbackGuard& on_complete) {
+    // The loader's threads share a backlog in long runs, since neighboring batches need the same pages.
+    const bool uses_second_thread = distance > kRunEntryCount && batch.first_index.value / kRunEntryCount % 2 == 1;
+    has_started_ = true;
+    ticket_ = replica.get_prefetcher().prefetch_batch(
+        batch, replica.get_layout_id(),
+        uses_second_thread ? storage::LoadPriority::kBacklog : storage::LoadPriority::kForeground,
+        on_complete.make_callback());
   }
 
   // Call only for the next batch to replay. It waits for a limited time, after which its workers read too.
@@ -26,6 +31,7 @@ class BatchPrefetch {
   }
 
  private:
+  static constexpr uint64_t kRunEntryCount = 1024;
   static constexpr Duration kMaxWait = std::chrono::milliseconds(50);
 
   bool has_started_ = false;

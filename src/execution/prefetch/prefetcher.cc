@@ -33,7 +33,10 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
 
   size_t get_tracked_part_count() const override { return buffers_.size(); }
 
-  void set_execution(SeekPlans::ExecutionToken execution) { execution_ = std::move(execution); }
+  void set_context(SeekPlans::ExecutionToken execution, std::unique_ptr<LoaderState>& state) {
+    execution_ = std::move(execution);
+    state_ = &state;
+  }
 
   bool add_roots(std::vector<storage::SearchStep>& steps) override {
     try {
@@ -51,7 +54,7 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
 
  private:
   void start(std::vector<storage::SearchStep>& steps) {
-    std::unique_ptr<LoaderState>& state = prefetcher_.loader_state_;
+    std::unique_ptr<LoaderState>& state = *state_;
     if (!state) state = std::make_unique<LoaderState>(prefetcher_.pages_);
     state->plans.set_schema_version(prefetcher_.pages_.open_committed_snapshot().get_schema_version());
     descents_.emplace(state->recent_keys);
@@ -68,7 +71,7 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
 
   void add_work(std::string_view encoded_work, std::vector<storage::SearchStep>& steps) {
     if (encoded_work.size() > kMaxWorkBytes) return;
-    SeekPlans& plans = prefetcher_.loader_state_->plans;
+    SeekPlans& plans = (*state_)->plans;
     const DecodedWork decoded(encoded_work);
     if (const auto* command = std::get_if<sql::Command>(&decoded.get_work())) {
       const std::span statements(command->statements);
@@ -91,6 +94,7 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
   const std::optional<Batch> batch_;
   const storage::LayoutId layout_id_;  // Of this node's pages.
   SeekPlans::ExecutionToken execution_;
+  std::unique_ptr<LoaderState>* state_ = nullptr;
   std::vector<std::string_view> works_;
   size_t position_ = 0;
   TimePoint started_at_;
@@ -110,19 +114,19 @@ PrefetchTicket Prefetcher::prefetch_works(std::vector<SharedBytes> works, storag
                       std::move(on_progress));
 }
 
-PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id,
+PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id, storage::LoadPriority priority,
                                           std::function<void()> on_complete) {
   if (batch.kind != BatchKind::kCommands || batch.payload->size() > kMaxPayloadBytes) return nullptr;
   return start_search(
       std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id),
-      storage::LoadPriority::kForeground, std::move(on_complete));
+      priority, std::move(on_complete));
 }
 
 // The ticket owns the callback, so that expires when the work has been executed.
 PrefetchTicket Prefetcher::start_search(std::unique_ptr<WorkSearch> search, storage::LoadPriority priority,
                                         std::function<void()> on_progress) {
   auto callback = std::make_shared<const std::function<void()>>(std::move(on_progress));
-  search->set_execution(callback);
+  search->set_context(callback, loader_states_[storage::PageLoader::get_thread_index(priority)]);
   return pages_.get_loader().start_load(std::move(search), priority, [callback] { (*callback)(); });
 }
 

@@ -13,7 +13,7 @@ namespace quorate::execution {
 // Keep it until the work has been executed. It is null if nothing is loaded.
 using PrefetchTicket = std::shared_ptr<storage::LoadTicket>;
 
-// Thread-safe. The calls only queue the work for the loader's thread, which also calls the callbacks.
+// Thread-safe. The calls only queue the work for the loader's threads, which also call the callbacks.
 class Prefetcher {
  public:
   // `records` has the pending jobs.
@@ -28,7 +28,7 @@ class Prefetcher {
   PrefetchTicket prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
                                 std::function<void()> on_progress);
   // If the batch has `layout_id`, the pages that its master has read are loaded too, all at once.
-  PrefetchTicket prefetch_batch(Batch batch, storage::LayoutId layout_id, std::function<void()> on_complete);
+  PrefetchTicket prefetch_batch(Batch batch, storage::LayoutId layout_id, storage::LoadPriority priority, std::function<void()> on_complete);
 
  private:
   struct LoaderState;
@@ -39,7 +39,8 @@ class Prefetcher {
 
   storage::PageStore& pages_;
   const storage::RecordReader& records_;
-  std::unique_ptr<LoaderState> loader_state_;  // Only the loader's thread uses it, from its first search on.
+  // Each of the loader's threads uses one, from its first search on.
+  std::array<std::unique_ptr<LoaderState>, storage::PageLoader::kThreadCount> loader_states_;
 };
 
 }  // namespace quorate::execution

@@ -1,19 +1,10 @@
-// Loads pages into the cache with asynchronous reads, on a thread of its own, so that no worker waits for the
+// Loads pages into the cache with asynchronous reads, on threads of its own, so that no worker waits for the
 // disk one page at a time. Every load is a hint: it completes even if a read fails, and its pages may be
 // evicted at any time. See journal/prefetch.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
-
 #include <condition_variable>
-#include <deque>
-#include <list>
-#include <thread>
 
-#include "base/mailbox.h"
-#include "base/read_queue.h"
-#include "base/wakeup.h"
 #include "storage/checkpoint/database_file.h"
 #include "storage/pages/page_cache.h"
 #include "storage/pages/snapshot.h"
@@ -43,9 +34,8 @@ class PageSearch {
 
 std::unique_ptr<PageSearch> make_list_search(std::span<const PageNumber> numbers);
 
-// Each has its own order and limits, so that none waits for the backlog of another. The first two are for
-// the pages of writes.
-enum class LoadPriority : uint8_t { kForeground, kJob, kScan, kBackground };
+// Each has its own order and limits, so that none waits for the backlog of another. The first three are for the pages of writes.
+enum class LoadPriority : uint8_t { kForeground, kBacklog, kJob, kScan, kBackground };
 
 // One load. While it exists, its pages count as loaded ahead. Its destruction cancels the load. Thread-safe.
 class LoadTicket {
@@ -64,7 +54,7 @@ class LoadTicket {
   bool wait_for(Duration timeout);
 
  private:
-  friend class PageLoader;
+  friend class LoadThread;
 
   void complete();
 
@@ -77,12 +67,18 @@ class LoadTicket {
   std::atomic<bool> is_complete_ = false;
 };
 
-// Thread-safe. The thread starts with the first load.
+class LoadThread;
+
+// Thread-safe. Each thread starts with its first load.
 class PageLoader {
  public:
+  static constexpr size_t kThreadCount = 2;
+  // The loads that commands wait for have a thread to themselves.
+  static size_t get_thread_index(LoadPriority priority) { return priority == LoadPriority::kForeground ? 0 : 1; }
+
   // The pages that all tickets of one priority hold stay below about `max_held_page_count`.
   PageLoader(DatabaseFile& file, PageCache& cache, SnapshotRegistry& snapshots, size_t max_held_page_count);
-  ~PageLoader() { stop(); }
+  ~PageLoader();
 
   // Loads of one priority start in order. `on_progress` may be null. It runs on the loader's thread after the
   // load, or some of its tracked parts, have completed.
@@ -104,52 +100,7 @@ class PageLoader {
   std::vector<PageNumber> take_read_pages();
 
  private:
-  struct Load {
-    std::weak_ptr<LoadTicket> ticket;
-    std::unique_ptr<PageSearch> search;
-    LoadPriority priority = LoadPriority::kForeground;
-    size_t pending_step_count = 0;
-    bool has_more_roots = true;
-    uint32_t started_part_count = 0;
-    std::vector<uint32_t> part_step_counts;  // The pending steps of each tracked part.
-    uint64_t advanced_turn = 0;              // In which a tracked part last completed.
-  };
-  struct Step {
-    std::list<Load>::iterator load;
-    SearchStep target;
-    uint32_t part_index = 0;
-    uint8_t depth = 0;
-  };
-  struct Lane {
-    std::list<Load> loads;                        // In the order of their starts.
-    std::deque<std::list<Load>::iterator> queue;  // Those with further roots.
-    std::vector<Step> steps;                      // A stack, so that earlier searches finish first.
-    size_t read_count = 0;
-    std::shared_ptr<std::atomic<size_t>> held_page_count = std::make_shared<std::atomic<size_t>>();
-  };
-  struct Read {
-    PageWrite page;
-    // Opened before the cache was searched. It keeps a checkpoint from replacing the page unnoticed.
-    std::shared_ptr<Snapshot> snapshot;
-    absl::InlinedVector<Step, 1> steps;
-    TimePoint started_at;
-  };
-
-  Lane& get_lane(LoadPriority priority) { return lanes_[static_cast<size_t>(priority)]; }
-  void run_loop();
-  bool run_steps(LoadPriority priority);
-  bool add_next_roots(Lane& lane);
-  void start_read(const Step& step, const std::shared_ptr<Snapshot>& snapshot);
-  void finish_read(PageNumber number, bool has_succeeded);
-  void descend(const Step& step, ConstPageSpan page, bool was_cached);
-  void push_steps(const Step& parent);
-  void finish_step(const Step& step);
-  void report_parts();
-
-  DatabaseFile& file_;
-  PageCache& cache_;
-  SnapshotRegistry& snapshots_;
-  const size_t max_held_page_count_;
+  friend class LoadThread;
 
   std::atomic<uint64_t> needed_read_count_ = 0;
   std::atomic<TimePoint> counted_at_{};
@@ -157,24 +108,12 @@ class PageLoader {
   std::atomic<Duration> last_read_duration_{};
   std::atomic<TimePoint> last_read_finished_at_{};
 
-  // Only the thread uses these, apart from Lane::held_page_count.
-  std::array<Lane, 4> lanes_;  // By priority.
-  absl::flat_hash_map<PageNumber, Read> reads_;
-  std::vector<SearchStep> new_steps_;
-  std::vector<std::weak_ptr<LoadTicket>> advanced_tickets_;
-  uint64_t turn_ = 1;
-  ReadQueue* queue_ = nullptr;
-
   AdaptiveMutex read_pages_mutex_;
   std::vector<PageNumber> read_pages_;
   std::atomic<size_t> read_page_count_ = 0;
 
-  Mailbox<Load> new_loads_;
   std::atomic<bool> is_unavailable_ = false;
-  std::atomic<bool> is_stopping_ = false;
-  Wakeup wakeup_;
-  std::once_flag thread_start_;
-  std::jthread thread_;
+  std::array<std::unique_ptr<LoadThread>, kThreadCount> threads_;
 };
 
 }  // namespace quorate::storage

@@ -99,7 +99,7 @@ class PageLoaderTest : public testing::Test {
   }
 
   std::shared_ptr<LoadTicket> load_tree(PageNumber root) {
-    return store_->get_loader().start_load(std::make_unique<TreeSearch>(root), LoadPriority::kForeground);
+    return store_->get_loader().start_load(std::make_unique<TreeSearch>(root), LoadPriority::kJob);
   }
 
   TemporaryDirectory directory_;
