@@ -300,7 +300,9 @@ void play_half_cpu(Run& run) {
   const double seconds = run.get_seconds(20);
   const Phase& unlimited = run.begin_phase("no limit", expected_peak);
   sleep_for_seconds(seconds / 8);
-  const double quiet_rate = drain_backlog(run).rate;
+  Phase& pause = drain_backlog(run);
+  pause.is_printed = false;
+  const double quiet_rate = pause.rate;
   double cores = 0;
   std::vector<pid_t> process_ids;
   for (const auto& [node, usage] : unlimited.end.nodes) {

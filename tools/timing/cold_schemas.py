@@ -24,7 +24,7 @@ CREATE TABLE orders (id uuid PRIMARY KEY, customer_id uuid NOT NULL REFERENCES c
 CREATE INDEX orders_by_customer ON orders (customer_id);
 CREATE INDEX orders_by_reference ON orders (reference);
 """
-ROWS_PER_LOAD = 2000
+ROWS_PER_LOAD = 500
 CLIENT_COUNT = 8
 INSERT_ORDER = "INSERT INTO orders VALUES (%s, %s, %s, 'new')"
 
