@@ -15,7 +15,8 @@ class BatchPrefetch {
   // `distance` is the count of entries before `batch` that have not started.
   void start(Replica& replica, const Batch& batch, uint64_t distance, const CallbackGuard& on_complete) {
     // The loader's threads share a backlog in long runs, since neighboring batches need the same pages.
-    const bool uses_second_thread = distance > kRunEntryCount && batch.first_index.value / kRunEntryCount % 2 == 1;
+    const bool uses_second_thread =
+        distance > kRunEntryCount && batch.first_index.value / kRunEntryCount % 2 == 1;
     has_started_ = true;
     ticket_ = replica.get_prefetcher().prefetch_batch(
         batch, replica.get_layout_id(),

@@ -114,12 +114,12 @@ PrefetchTicket Prefetcher::prefetch_works(std::vector<SharedBytes> works, storag
                       std::move(on_progress));
 }
 
-PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id, storage::LoadPriority priority,
-                                          std::function<void()> on_complete) {
+PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id,
+                                          storage::LoadPriority priority, std::function<void()> on_complete) {
   if (batch.kind != BatchKind::kCommands || batch.payload->size() > kMaxPayloadBytes) return nullptr;
   return start_search(
-      std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id),
-      priority, std::move(on_complete));
+      std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id), priority,
+      std::move(on_complete));
 }
 
 // The ticket owns the callback, so that expires when the work has been executed.

@@ -28,7 +28,8 @@ class Prefetcher {
   PrefetchTicket prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
                                 std::function<void()> on_progress);
   // If the batch has `layout_id`, the pages that its master has read are loaded too, all at once.
-  PrefetchTicket prefetch_batch(Batch batch, storage::LayoutId layout_id, storage::LoadPriority priority, std::function<void()> on_complete);
+  PrefetchTicket prefetch_batch(Batch batch, storage::LayoutId layout_id, storage::LoadPriority priority,
+                                std::function<void()> on_complete);
 
  private:
   struct LoaderState;

@@ -212,7 +212,8 @@ TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
                               loader.take_read_pages())};
   for (const storage::LayoutId layout_id : {storage::generate_layout_id(), storage::kInitialLayoutId}) {
     evict_pages();
-    ASSERT_TRUE(prefetcher_.prefetch_batch(batch, layout_id, storage::LoadPriority::kBacklog, [] {})->wait_for(kTimeout));
+    ASSERT_TRUE(prefetcher_.prefetch_batch(batch, layout_id, storage::LoadPriority::kBacklog, [] {})
+                    ->wait_for(kTimeout));
     EXPECT_EQ(count_reads_of_update() == 0, layout_id == storage::kInitialLayoutId);
   }
 }

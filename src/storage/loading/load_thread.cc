@@ -38,7 +38,11 @@ bool is_for_writes(LoadPriority priority) {
 
 LoadThread::LoadThread(PageLoader& loader, DatabaseFile& file, PageCache& cache, SnapshotRegistry& snapshots,
                        size_t max_held_page_count)
-    : loader_(loader), file_(file), cache_(cache), snapshots_(snapshots), max_held_page_count_(max_held_page_count) {}
+    : loader_(loader),
+      file_(file),
+      cache_(cache),
+      snapshots_(snapshots),
+      max_held_page_count_(max_held_page_count) {}
 
 std::shared_ptr<LoadTicket> LoadThread::start_load(std::unique_ptr<PageSearch> search, LoadPriority priority,
                                                    std::function<void()> on_progress) {
@@ -67,7 +71,9 @@ void LoadThread::run_loop() {
   try {
     queue = file_.open_read_queue(std::reduce(kMaxReadCounts.begin(), kMaxReadCounts.end()));
   } catch (const StorageError& error) {
-    if (!loader_.is_unavailable_.exchange(true)) spdlog::warn("pages are not loaded ahead, which slows data that is larger than memory: {}", error.what());
+    if (!loader_.is_unavailable_.exchange(true))
+      spdlog::warn("pages are not loaded ahead, which slows data that is larger than memory: {}",
+                   error.what());
   }
   queue_ = queue.get();
   while (!is_stopping_) {

@@ -60,7 +60,8 @@ PageLoader::~PageLoader() {
 
 std::shared_ptr<LoadTicket> PageLoader::start_load(std::unique_ptr<PageSearch> search, LoadPriority priority,
                                                    std::function<void()> on_progress) {
-  return threads_[get_thread_index(priority)]->start_load(std::move(search), priority, std::move(on_progress));
+  return threads_[get_thread_index(priority)]->start_load(std::move(search), priority,
+                                                          std::move(on_progress));
 }
 
 void PageLoader::stop() {

@@ -34,7 +34,8 @@ class PageSearch {
 
 std::unique_ptr<PageSearch> make_list_search(std::span<const PageNumber> numbers);
 
-// Each has its own order and limits, so that none waits for the backlog of another. The first three are for the pages of writes.
+// Each has its own order and limits, so that none waits for the backlog of another. The first three are for
+// the pages of writes.
 enum class LoadPriority : uint8_t { kForeground, kBacklog, kJob, kScan, kBackground };
 
 // One load. While it exists, its pages count as loaded ahead. Its destruction cancels the load. Thread-safe.
@@ -74,7 +75,9 @@ class PageLoader {
  public:
   static constexpr size_t kThreadCount = 2;
   // The loads that commands wait for have a thread to themselves.
-  static size_t get_thread_index(LoadPriority priority) { return priority == LoadPriority::kForeground ? 0 : 1; }
+  static size_t get_thread_index(LoadPriority priority) {
+    return priority == LoadPriority::kForeground ? 0 : 1;
+  }
 
   // The pages that all tickets of one priority hold stay below about `max_held_page_count`.
   PageLoader(DatabaseFile& file, PageCache& cache, SnapshotRegistry& snapshots, size_t max_held_page_count);
