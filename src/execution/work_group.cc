@@ -85,7 +85,15 @@ WorkGroup::~WorkGroup() {
 }
 
 void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position, bool reads_records) {
+  const auto prefetch_request = [&](const std::string& key) {
+    replica_.get_record_store().prefetch_record(key, reads_records);
+    replica_.get_conflicts().prefetch_resource(make_record_resource(key));
+  };
+  if (!command.block_request_id.empty() && command.block_request_id.size() <= limits::kMaxRequestIdBytes)
+    prefetch_request(sql::make_request_key(command.user, command.block_request_id));
   for (const sql::Statement& statement : command.statements) {
+    // Only the master, which also reads the records, executes it.
+    if (!reads_records && statement.expectation && statement.expectation->is_pure_read) continue;
     const sql::Statement* const previous = std::exchange(state_.last_statement, &statement);
     if (previous == nullptr || previous->text != statement.text)
       state_.accesses.push_back(get_thread_executor().find_accesses(statement));
@@ -93,11 +101,8 @@ void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position,
     if (accesses == nullptr) continue;
     for (const sql::direct::SeekTemplate& seek : accesses->seeks)
       state_.descents.add_seek(seek, statement.parameters, position);
-    if (const std::string key = accesses->find_request_key(command.user, statement.parameters);
-        !key.empty()) {
-      replica_.get_record_store().prefetch_record(key, reads_records);
-      replica_.get_conflicts().prefetch_resource(make_record_resource(key));
-    }
+    if (const std::string key = accesses->find_request_key(command.user, statement.parameters); !key.empty())
+      prefetch_request(key);
   }
 }
 
@@ -113,6 +118,18 @@ void WorkGroup::prefetch_job(int64_t job_id, uint32_t position, std::optional<st
   const auto& accesses = state_.accesses.emplace_back(get_thread_executor().find_job_accesses(call.procedure));
   if (accesses == nullptr) return;
   for (const sql::direct::SeekTemplate& seek : accesses->seeks) state_.descents.add_seek(seek, call.arguments, position);
+}
+
+std::bitset<WorkGroup::kMaxSize> WorkGroup::predict_conflicts() const {
+  std::bitset<kMaxSize> conflicts;
+  const auto leaves = state_.unqueued_leaves;
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    for (const auto& earlier : leaves.first(index)) {
+      if (earlier.contents == leaves[index].contents && earlier.is_written && earlier.tag != leaves[index].tag)
+        conflicts.set(leaves[index].tag);
+    }
+  }
+  return conflicts;
 }
 
 const Work* WorkGroup::start_work(size_t position) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "execution/replica.h"
 
 namespace quorate::execution {
@@ -28,6 +30,9 @@ class WorkGroup {
   // Call before executing the work at `position`, in ascending order if possible. Returns null if it is large
   // or malformed: the caller then decodes it.
   const Work* start_work(size_t position);
+
+  // The works that will probably use a page that an earlier one writes. Call it before start_work.
+  std::bitset<kMaxSize> predict_conflicts() const;
 
  private:
   struct State;

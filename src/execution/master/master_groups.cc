@@ -59,9 +59,10 @@ void Master::take_tasks(TaskGroup& group, TimePoint now) {
 }
 
 void Master::run_members(TaskGroup& group, WorkGroup& works, bool defers_sequencing, TimePoint started_at) {
+  const auto is_postponed = defers_sequencing ? works.predict_conflicts() : std::bitset<WorkGroup::kMaxSize>();
   for (size_t position = 0; position < group.members.size(); ++position) {
     TaskGroup::Member& member = group.members[position];
-    if (member.state.load(std::memory_order_relaxed) != kWaiting) continue;
+    if (is_postponed[position] || member.state.load(std::memory_order_relaxed) != kWaiting) continue;
     const TimePoint now = position == 0 ? started_at : WorkerPool::start_next_task();
     if (now - started_at > kMaxGroupDuration || (position != 0 && is_full())) {
       return use_scheduler([&] {
@@ -90,6 +91,7 @@ bool Master::sequence_members(TaskGroup& group) {
   bool has_ended = true;
   use_scheduler([&] {
     for (TaskGroup::Member& member : group.members) {
+      has_ended &= member.state.load(std::memory_order_relaxed) != kWaiting;
       if (member.state.load(std::memory_order_relaxed) != kExecuted) continue;
       const Verdict& verdict =
           verdicts.emplace_back(judge_attempt(member.run, member.executed, member.executed.finished_at));

@@ -81,7 +81,7 @@ void DescentGroup::search_level(storage::PageStore& store) {
     const SeekTemplate& seek = *descent.seek;
     if ((seek.is_write || seek.is_range) && is_leaf(page)) {
       if (seek.is_write) store.prefetch_for_replacement(*pages_[index]);
-      whole_leaves_.push_back({descent.tag, page});
+      whole_leaves_.push_back({descent.tag, seek.is_write, page});
       continue;
     }
     active_[searches_.size()] = &descent;

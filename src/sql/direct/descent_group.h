@@ -14,6 +14,7 @@ class DescentGroup {
  public:
   struct WholeLeaf {
     uint32_t tag = 0;
+    bool is_written = false;
     const void* contents = nullptr;  // Only for a prefetch: the version may have been freed.
   };
 

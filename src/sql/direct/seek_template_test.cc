@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "sql/direct/descent_group.h"
+#include "sql/statement_seeks.h"
 #include "testing/test_database.h"
 
 namespace quorate::sql::direct {
@@ -68,6 +70,47 @@ TEST(SeekTemplateTest, DescendsToThePagesThatTheStatementReads) {
     number = find_child_page(page, range->first_index);
   }
   EXPECT_GE(depth, 2);
+}
+
+TEST(DescentGroupTest, FindsTheLeavesThatFrequentStatementsWrite) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT)",
+                    "CREATE TABLE u (a BIGINT, b TEXT, note TEXT, PRIMARY KEY (a, b)) WITHOUT ROWID",
+                    "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 3000) "
+                    "INSERT INTO t SELECT i, printf('%300d', i) FROM n",
+                    "INSERT INTO u SELECT id / 30, id::text, note FROM t"});
+  for (const char* text : {"UPDATE t SET note = note WHERE id = $2::integer AND $1::bigint >= 0",
+                           "INSERT INTO u VALUES ($1, $2::text, '')"}) {
+    const bool is_insert = text[0] == 'I';
+    std::vector<Statement> statements;
+    for (int id = 0; id < 3000; id += 47)
+      statements.push_back({text, {}, {fmt::to_string(id / 30), fmt::format("{}{}", id, is_insert ? "x" : "")}});
+    const auto execute_statement = [&](const Statement& statement) {
+      storage::PageTransaction pages(database.store, database.store.open_installed_snapshot(),
+                                     storage::PageTransaction::Purpose::kInstall, kMiB);
+      Execution execution = database.executor->execute_command(pages, database.environment, {"admin", {statement}});
+      EXPECT_FALSE(execution.result.error);
+      database.store.abandon(std::move(execution.pages));
+      return std::vector(pages.get_read_set().begin(), pages.get_read_set().end());
+    };
+    EXPECT_EQ(database.executor->find_accesses(statements[0]), nullptr);
+    for (const Statement& statement : statements) execute_statement(statement);
+    const std::shared_ptr<const StatementAccesses> accesses = database.executor->find_accesses(statements[0]);
+    ASSERT_TRUE(accesses && accesses->seeks.size() == 1) << text;
+
+    DescentGroup group;
+    for (uint32_t tag = 0; tag < statements.size(); ++tag)
+      group.add_seek(accesses->seeks[0], statements[tag].parameters, tag);
+    std::vector<std::vector<PageNumber>> levels;
+    const auto leaves = group.descend_trees(
+        database.store, [&](std::span<const PageNumber> numbers) { levels.emplace_back(numbers.begin(), numbers.end()); });
+    ASSERT_EQ(leaves.size(), statements.size());
+    EXPECT_GE(levels.size(), 2);
+    for (size_t index = 0; index < statements.size(); ++index) {
+      const std::vector<PageNumber> read_set = execute_statement(statements[index]);
+      for (const std::vector<PageNumber>& level : levels) EXPECT_THAT(read_set, testing::Contains(level.at(index)));
+    }
+  }
 }
 
 }  // namespace
