@@ -528,8 +528,9 @@ TEST_F(EngineTest, GroupsOfPreparedStatementsLoseNoUpdateAcrossSchemaChanges) {
     execute("DROP TABLE accounts");
     execute("INSERT INTO notes (body) VALUES (hex(zeroblob(90000)))");
     execute("CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL) WITHOUT ROWID");
-    execute("WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 4999) "
-            "INSERT INTO accounts SELECT i, 0 FROM n");
+    execute(
+        "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 4999) "
+        "INSERT INTO accounts SELECT i, 0 FROM n");
   }
   EXPECT_FALSE(refused_index_);
 }

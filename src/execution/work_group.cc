@@ -56,7 +56,8 @@ WorkGroup::WorkGroup(Replica& replica, const EncodedWorks& encoded_works)
   state_.accesses.clear();
   state_.last_statement = nullptr;
   // Another core has written them.
-  for (const auto& [work, inputs] : encoded_works) prefetch_bytes(work.data(), std::min(work.size(), kMaxWorkBytes));
+  for (const auto& [work, inputs] : encoded_works)
+    prefetch_bytes(work.data(), std::min(work.size(), kMaxWorkBytes));
   for (uint32_t position = 0; position < encoded_works.size(); ++position) {
     const auto& [encoded_work, inputs] = encoded_works[position];
     if (encoded_work.empty() || encoded_work.size() > kMaxWorkBytes) continue;
@@ -69,7 +70,8 @@ WorkGroup::WorkGroup(Replica& replica, const EncodedWorks& encoded_works)
       }
       decode_into(encoded_work, state_.other_works[position]);
       state_.works[position] = &state_.other_works[position];
-      if (const auto* command = std::get_if<sql::Command>(state_.works[position])) prefetch_command(*command, position, !inputs);
+      if (const auto* command = std::get_if<sql::Command>(state_.works[position]))
+        prefetch_command(*command, position, !inputs);
     } catch (const DecodeError&) {  // NOLINT(bugprone-empty-catch): the execution reports it.
     }
   }
@@ -115,9 +117,11 @@ void WorkGroup::prefetch_job(int64_t job_id, uint32_t position, std::optional<st
   if (!record || record->size() > kMaxWorkBytes) return;
   const sql::JobCall& call = state_.job_calls[position] = sql::decode_job(*record).call;
   state_.last_statement = nullptr;
-  const auto& accesses = state_.accesses.emplace_back(get_thread_executor().find_job_accesses(call.procedure));
+  const auto& accesses =
+      state_.accesses.emplace_back(get_thread_executor().find_job_accesses(call.procedure));
   if (accesses == nullptr) return;
-  for (const sql::direct::SeekTemplate& seek : accesses->seeks) state_.descents.add_seek(seek, call.arguments, position);
+  for (const sql::direct::SeekTemplate& seek : accesses->seeks)
+    state_.descents.add_seek(seek, call.arguments, position);
 }
 
 std::bitset<WorkGroup::kMaxSize> WorkGroup::predict_conflicts() const {
@@ -125,7 +129,8 @@ std::bitset<WorkGroup::kMaxSize> WorkGroup::predict_conflicts() const {
   const auto leaves = state_.unqueued_leaves;
   for (size_t index = 0; index < leaves.size(); ++index) {
     for (const auto& earlier : leaves.first(index)) {
-      if (earlier.contents == leaves[index].contents && earlier.is_written && earlier.tag != leaves[index].tag)
+      if (earlier.contents == leaves[index].contents && earlier.is_written &&
+          earlier.tag != leaves[index].tag)
         conflicts.set(leaves[index].tag);
     }
   }

@@ -66,7 +66,8 @@ PlainArguments::PlainArguments(const ParsedStatement& parsed, const Translation&
 }
 
 std::optional<std::span<const Value>> PlainArguments::view_arguments(std::span<const Value> parameters,
-                                                                     size_t max_bytes, std::vector<Value>& buffer) const {
+                                                                     size_t max_bytes,
+                                                                     std::vector<Value>& buffer) const {
   if (!types_) return std::nullopt;
   size_t byte_count = types_->size() * kMaxIntegerTextBytes;
   bool has_integer_text = false;
@@ -94,7 +95,8 @@ std::optional<std::span<const Value>> PlainArguments::view_arguments(std::span<c
 
   buffer.resize(types_->size());
   for (size_t index = 0; index < buffer.size(); ++index) {
-    const auto* text = (*types_)[index] != Type::kText ? std::get_if<std::string>(&parameters[index]) : nullptr;
+    const auto* text =
+        (*types_)[index] != Type::kText ? std::get_if<std::string>(&parameters[index]) : nullptr;
     if (text == nullptr) {
       buffer[index] = parameters[index];
       continue;

@@ -20,9 +20,10 @@ class PlainArguments {
 
   // Returns the arguments of the procedure or else the parameters of the statement, or nullopt if one needs a
   // conversion, is invalid, or if they have over `max_bytes`. `parameters` are all that the statement needs.
-  // If an integer comes as its shortest text, the result is a copy in `buffer`. Both forms have one fingerprint.
-  std::optional<std::span<const Value>> view_arguments(std::span<const Value> parameters,
-                                                       size_t max_bytes, std::vector<Value>& buffer) const;
+  // If an integer comes as its shortest text, the result is a copy in `buffer`. Both forms have one
+  // fingerprint.
+  std::optional<std::span<const Value>> view_arguments(std::span<const Value> parameters, size_t max_bytes,
+                                                       std::vector<Value>& buffer) const;
 
  private:
   // Of each argument: kText, or the narrowest integer type that it must fit. nullopt if there are others.

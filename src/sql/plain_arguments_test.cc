@@ -15,7 +15,14 @@ TEST(PlainArgumentsTest, GiveTheFingerprintsOfConvertedArguments) {
   int request_count = 0;
   for (const char* text :
        {"CALL add($1, $2) WITH (request_id = $3)", "INSERT INTO t VALUES ($1, $2) WITH (request_id = $3)"}) {
-    for (const auto& [first, retry] : {std::pair<Value, Value>(7, " 7"), {" 7", 7}, {7, "7"}, {"7", " 7"}, {"07", "7"}, {"-0", "0"}, {"0", "-0"}, {"-7", -7}}) {
+    for (const auto& [first, retry] : {std::pair<Value, Value>(7, " 7"),
+                                       {" 7", 7},
+                                       {7, "7"},
+                                       {"7", " 7"},
+                                       {"07", "7"},
+                                       {"-0", "0"},
+                                       {"0", "-0"},
+                                       {"-7", -7}}) {
       const std::string id = fmt::to_string(++request_count);
       const std::string outcome = database.run(text, {first, "note", id});
       EXPECT_EQ(database.run(text, {retry, "note", id}), outcome);

@@ -40,14 +40,14 @@ void count_successful_run(TransactionContext& context, PlanCache& plans, Stateme
                           const Statement& statement) {
   if (++plan.learned.successful_run_count != kRunCountBeforeAnalysis) return;
   const std::optional<Operand>& request_id = plan.get_parsed().request_id;
-  plan.learned.accesses = std::make_shared<const StatementAccesses>(list_statement_seeks(context, plans, statement),
-                                                            request_id ? request_id->parameter_number : 0);
+  plan.learned.accesses = std::make_shared<const StatementAccesses>(
+      list_statement_seeks(context, plans, statement), request_id ? request_id->parameter_number : 0);
 }
 
 void count_successful_job(TransactionContext& context, PlanCache& plans, ProcedurePlan& plan) {
   if (++plan.learned.successful_run_count != kRunCountBeforeAnalysis) return;
-  plan.learned.accesses =
-      std::make_shared<const StatementAccesses>(list_procedure_seeks(context, plans, plan.get_details().name));
+  plan.learned.accesses = std::make_shared<const StatementAccesses>(
+      list_procedure_seeks(context, plans, plan.get_details().name));
 }
 
 std::vector<SeekTemplate> list_statement_seeks(TransactionContext& context, PlanCache& plans,

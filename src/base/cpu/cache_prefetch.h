@@ -26,7 +26,8 @@ void prefetch_transient_block(const void* address) {
 
 inline void prefetch_bytes(const void* address, size_t byte_count) {
   const auto* const bytes = static_cast<const char*>(address);
-  for (size_t offset = 0; offset < byte_count; offset += kPrefetchedLineBytes) __builtin_prefetch(bytes + offset);
+  for (size_t offset = 0; offset < byte_count; offset += kPrefetchedLineBytes)
+    __builtin_prefetch(bytes + offset);
   __builtin_prefetch(bytes + byte_count - 1);
 }
 

@@ -38,7 +38,8 @@ bool Master::run_task() {
 }
 
 void Master::take_tasks(TaskGroup& group, TimePoint now) {
-  const size_t max_count = WorkGroup::get_target_size(workers_.get_mean_task_time(), workers_.get_active_count());
+  const size_t max_count =
+      WorkGroup::get_target_size(workers_.get_mean_task_time(), workers_.get_active_count());
   while (group.members.size() < max_count) {
     const std::optional<Run> run = scheduler_.start_task(now);
     if (!run) break;
@@ -59,7 +60,8 @@ void Master::take_tasks(TaskGroup& group, TimePoint now) {
 }
 
 void Master::run_members(TaskGroup& group, WorkGroup& works, bool defers_sequencing, TimePoint started_at) {
-  const auto is_postponed = defers_sequencing ? works.predict_conflicts() : std::bitset<WorkGroup::kMaxSize>();
+  const auto is_postponed =
+      defers_sequencing ? works.predict_conflicts() : std::bitset<WorkGroup::kMaxSize>();
   for (size_t position = 0; position < group.members.size(); ++position) {
     TaskGroup::Member& member = group.members[position];
     if (is_postponed[position] || member.state.load(std::memory_order_relaxed) != kWaiting) continue;

@@ -6,8 +6,9 @@
 
 namespace quorate::execution {
 
-// How many workers should replay at once. Installation is serial, and so are entries that depend on recent ones.
-// Past the number that this allows, a further worker only makes all wait for their turn. Not thread-safe.
+// How many workers should replay at once. Installation is serial, and so are entries that depend on recent
+// ones. Past the number that this allows, a further worker only makes all wait for their turn. Not
+// thread-safe.
 class ReplayConcurrency {
  public:
   explicit ReplayConcurrency(size_t max_count) : max_count_(max_count), count_(max_count) {}

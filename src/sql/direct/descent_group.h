@@ -21,10 +21,10 @@ class DescentGroup {
   // `seek` and `parameters` must stay valid until descend_trees returns.
   void add_seek(const SeekTemplate& seek, std::span<const Value> parameters, uint32_t tag);
   // Runs and forgets the added searches, and calls `on_level` with the pages of each level. Returns the
-  // leaves that will be copied or scanned, of which it has loaded only the header, ordered by tag. They stay valid until
-  // the next call.
+  // leaves that will be copied or scanned, of which it has loaded only the header, ordered by tag. They stay
+  // valid until the next call.
   std::span<const WholeLeaf> descend_trees(storage::PageStore& store,
-                                             absl::FunctionRef<void(std::span<const PageNumber>)> on_level);
+                                           absl::FunctionRef<void(std::span<const PageNumber>)> on_level);
 
  private:
   static constexpr size_t kMaxFieldCount = 4;

@@ -84,11 +84,13 @@ TEST(DescentGroupTest, FindsTheLeavesThatFrequentStatementsWrite) {
     const bool is_insert = text[0] == 'I';
     std::vector<Statement> statements;
     for (int id = 0; id < 3000; id += 47)
-      statements.push_back({text, {}, {fmt::to_string(id / 30), fmt::format("{}{}", id, is_insert ? "x" : "")}});
+      statements.push_back(
+          {text, {}, {fmt::to_string(id / 30), fmt::format("{}{}", id, is_insert ? "x" : "")}});
     const auto execute_statement = [&](const Statement& statement) {
       storage::PageTransaction pages(database.store, database.store.open_installed_snapshot(),
                                      storage::PageTransaction::Purpose::kInstall, kMiB);
-      Execution execution = database.executor->execute_command(pages, database.environment, {"admin", {statement}});
+      Execution execution =
+          database.executor->execute_command(pages, database.environment, {"admin", {statement}});
       EXPECT_FALSE(execution.result.error);
       database.store.abandon(std::move(execution.pages));
       return std::vector(pages.get_read_set().begin(), pages.get_read_set().end());
@@ -102,13 +104,15 @@ TEST(DescentGroupTest, FindsTheLeavesThatFrequentStatementsWrite) {
     for (uint32_t tag = 0; tag < statements.size(); ++tag)
       group.add_seek(accesses->seeks[0], statements[tag].parameters, tag);
     std::vector<std::vector<PageNumber>> levels;
-    const auto leaves = group.descend_trees(
-        database.store, [&](std::span<const PageNumber> numbers) { levels.emplace_back(numbers.begin(), numbers.end()); });
+    const auto leaves = group.descend_trees(database.store, [&](std::span<const PageNumber> numbers) {
+      levels.emplace_back(numbers.begin(), numbers.end());
+    });
     ASSERT_EQ(leaves.size(), statements.size());
     EXPECT_GE(levels.size(), 2);
     for (size_t index = 0; index < statements.size(); ++index) {
       const std::vector<PageNumber> read_set = execute_statement(statements[index]);
-      for (const std::vector<PageNumber>& level : levels) EXPECT_THAT(read_set, testing::Contains(level.at(index)));
+      for (const std::vector<PageNumber>& level : levels)
+        EXPECT_THAT(read_set, testing::Contains(level.at(index)));
     }
   }
 }
