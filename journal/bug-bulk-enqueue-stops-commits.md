@@ -32,3 +32,7 @@ An earlier version stopped that thread only when it opened a file, after it had 
 The first cause shows only as time, which no test measures.
 `RecordState.BulkWritesArePreparedBeforeTheirInstallation` and the record store's comparison with an ordered map check the new path's results.
 `test_job_that_would_exceed_the_backlog_bound_fails` no longer tolerates 57P03.
+
+**A third cause.** After 2,500,000 jobs were queued, reads at a follower once paused for 1.1 s. Eight further runs had 0.1 s, so that run was not explained by measurement. This cause fits it, and was shown with a suspended flush:
+the jobs run while their own entry is being flushed, and their records pass the limit of two unflushed segments, which stops the apply. Faster jobs make that likelier. The master now starts no job while a full segment waits behind such an entry.
+A follower that flushes much more slowly than the master can still pause. The test is `test_jobs_of_a_bulk_enqueue_do_not_stop_commands_during_its_flush`.

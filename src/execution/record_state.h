@@ -69,6 +69,8 @@ class RecordState final : public storage::RecordReader {
   // The memory of the large entries that are not applied yet.
   size_t get_unapplied_bytes() const { return unapplied_bytes_; }
 
+  bool is_bulk_flush_behind() const { return store_.is_bulk_flush_behind(); }
+
   // See request_retention.h.
   int64_t get_request_horizon_ms() const { return request_horizon_ms_; }
 

@@ -24,6 +24,28 @@ def test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue(start_cluster):
         assert client.execute("SELECT count(*) FROM quorate_jobs").fetchall() == [(job_count,)]
 
 
+def test_jobs_of_a_bulk_enqueue_do_not_stop_commands_during_its_flush(start_cluster):
+    job_count = 300_000
+    cluster = start_cluster("--layout", "1", "--memory-limit", "1GiB")
+    node = cluster.wait_for_master()
+    node.query("CREATE TABLE events (id INTEGER); CREATE PROCEDURE rebuild() AS $$ SELECT 1 $$")
+
+    def have_jobs_stopped():
+        pending_count = node.get_status()["pending_job_count"]
+        time.sleep(1)
+        return 0 < pending_count == node.get_status()["pending_job_count"] < job_count
+
+    with suspend_thread(cluster.get_process_id(node), "record_flush"), node.connect() as client:
+        client.execute("SET statement_timeout = '10min'")
+        client.execute(f"SELECT count(enqueue('rebuild')) FROM ({make_series(job_count)})")
+        wait_until(have_jobs_stopped, "the jobs wait for the flush")
+        client.execute(f"SET statement_timeout = '{int(20 * TIMEOUT_SCALE)}s'")
+        for event_count in range(1, 4):
+            client.execute("INSERT INTO events VALUES (1)")
+            assert client.execute("SELECT count(*) FROM events").fetchall() == [(event_count,)]
+    wait_until(lambda: node.get_status()["pending_job_count"] == 0, "the jobs finish")
+
+
 def test_hung_merge_delays_neither_writes_nor_a_stop(deploy, tmp_path):
     deployment = deploy("a1")
     deployment.set_keys(memory_limit="256MiB", request_id_retention="1h")

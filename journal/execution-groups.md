@@ -1,0 +1,87 @@
+# Groups of commands
+
+## Problem
+
+A command took 17 µs on one worker and 34 on each of three, so a cluster stopped near 80,000 a second. Two measurements explain it.
+
+| on vCPUs of an AMD EPYC (Zen 5) | ns |
+| --- | --- |
+| a dependent load, with a working set of 0.5, 4, 8 and 256 MiB | 4, 16, 126, 184 |
+| one cache line from another vCPU, over 11 pairs | 150 to 495, mostly about 400 |
+| a copy of 4 KiB within 1 MiB; within 256 MiB | 118; 690 |
+
+1. **Half of one worker's time was cache misses.** Of a follower's 16 µs, the binary searches took 2.7, finding page versions 2.2, copying pages 1.7 and the record buffer 0.7. Each was a chain of dependent misses.
+2. **Workers shared cache lines for each command:** the scheduler, the installed index, the collector's queue, the record buffer's lock, the open batch. By count these are about 40 lines, which at 400 ns is the difference.
+
+## Design
+
+A worker takes up to 16 commands at once. It decodes them, and descends all their b-trees together, a step of each search at a time, so that the misses overlap. The keys come from the seek templates of
+statements that have run 32 times. While one command executes, the leaves of the next are prefetched in 1 KiB steps.
+
+- **A lone worker** installs each attempt at once, so it cannot conflict.
+- **Several workers** execute their whole group first, and then validate and install it under one lock. All groups together have at most 24 commands, since these cannot see each other's writes.
+- **A follower's worker** claims consecutive entries and waits for its turn to install them. An entry whose dependency is not installed is skipped, and executed during the installation.
+- **A long command** does not hold its group: the worker or the scheduler's tick gives the others back.
+- **Record lookups** take no shared lock. The buffer's index is now one array of tagged pointers.
+
+Nothing changes in the log, the pages or the digests.
+
+## Each change
+
+`engine_benchmark --rate 200000 --commands 400000 --connections 96`, without link-time optimization, on a busy host whose speed varied by a factor of two between minutes. These are single runs from one minute,
+as µs a command on the master and a follower, and thousands of commands a second.
+
+| | µs | rate |
+| --- | --- | --- |
+| before, one worker | 17.1; 15.1 | 57; 66 |
+| groups and the new record index, no prefetch | 17.3; 13.4 | 57; 75 |
+| and the descents, with a command's leaves prefetched when it starts | 15.1; 12.0 | 66; 83 |
+| with the next command's leaves prefetched at once instead | 14.7; 10.9 | 68; 92 |
+| **with those prefetched in steps** | 11.7; 8.9 | 85; 112 |
+| the same on two workers | 16.8; 13.9 | 113; 138 |
+| the same on three | 18.1; 14.0 | 139; 191 |
+| before, on three, from an earlier minute at 160,000 offered | 22.2; 19.1 | 77; 92 |
+
+Variants that alternate every eight groups in one process resolve 0.2 µs. They put the gain of the steps at only 0.2 to 0.6 µs, so the fifth row above also had a quiet host.
+
+| variant, on one worker at 9 to 13 µs | change, µs |
+| --- | --- |
+| **`prefetchnta` for the page that is copied**, which keeps it out of the second-level cache | −0.6 to −1.1 |
+| steps of 8, 16 or 32 lines, or 4 lines at each bytecode instruction | none |
+| no prefetch of the destination; `prefetchw`; `rep movsb` | 0 to +0.6 |
+| the destination prefetched in steps too | 0 to +0.5 |
+| prefetching two commands ahead | +0.2 to +0.6 |
+| groups of 8 instead of 16 | 0 to +0.5 |
+
+These were not timed alone. The figure is what their functions took in a profile before.
+
+| change | µs before |
+| --- | --- |
+| an integer that comes as its shortest text skips the general conversion, and needs no second encoding for the fingerprint | about 1.3 of 33, in a cluster |
+| jobs get descents too, and a scan prefetches each leaf | about 1 of 22 |
+| the `seal` thread times itself while the master is saturated; a futex wake took the worker 40 µs | 0.55 of 22 |
+| the queue prefetches its next lanes and tasks | 0.8 of 22 |
+| XXH3-128 uses the widest vectors | 0.3 of 12 |
+| a command that shares a predicted leaf with an earlier one of its group is not executed twice | by calculation, a third of the conflicts |
+
+## What failed
+
+**Replay without waiting for the turn.** The spin took 2.3 of 21 µs on two workers, so a worker instead went on to the next run, and installed its earlier one in between. On two and three workers that looked better.
+On six workers it replayed 96,000 a second at 29 µs, and six nodes stopped at 66,000 with their followers behind. The further workers ran ahead, the more entries had an uninstalled dependency, until half of them
+were executed serially; scanning the window for startable ones took another 7,500 instructions an entry. Now a worker holds one run, short entries start at most 64 ahead, and the pool shrinks when its workers wait.
+
+## What stands in the way
+
+- **The first seconds.** The benchmark starts with nearly empty tables. After two seconds all accounts lie in about 70 leaves, so 23% of the master's commands conflict on two or three workers, and nearly all do in the first
+  half second. Until the tables have grown, the rate is that of one worker. Groups that see their own writes, with commands routed by their predicted leaves, would remove this.
+- **`append`** stays on one worker, so its limit is that worker's 12 to 27 µs, by host.
+- **The profile is flat again.** A follower's command is about 45,000 instructions: hashing pages 5,300, zstd 4,500, the searches 4,500 and their descents 4,800, copies 4,000, balancing 3,600, and the rest under 2,500 each.
+  With a busy sibling thread or on Zen 3, every part takes twice as long.
+- **The roofline.** At three instructions a cycle and 3.3 GHz, those take 4.5 µs. Three page copies from memory take 2 µs more, and overlap only in part. The best measured figure is 7.8 to 8.3 µs.
+
+| not built | bound on the gain |
+| --- | --- |
+| reuse a page's own collected version as the next one, and copy and hash only the changed cache lines | 15 to 20%, and most of the memory traffic |
+| prefetch the key of `enqueue_unique`; skip RocksDB for absent keys | 0.4 and 0.3 µs on the master |
+| pass the descents' results to the searches | 0.2 µs |
+| profile-guided optimization, since the hot code exceeds the first-level cache | unknown |
