@@ -29,10 +29,11 @@ void CopyTracker::add_copy(uint64_t copy_id, std::optional<Index> delta_base_ind
 
 void CopyTracker::add_pages(uint64_t copy_id, const PageSet& pages) {
   const std::scoped_lock lock(mutex_);
-  boost::dynamic_bitset<>& remaining_pages = copies_.at(copy_id).remaining_pages;
+  Copy& copy = copies_.at(copy_id);
+  if (checkpoint_->metadata.position.index < copy.delta_base_index) copy.early_pages.insert(pages);
   pages.visit_ranges([&](PageRange range) {
     for (PageNumber number = range.begin; number < range.end; ++number) {
-      if (checkpoint_->layout.is_in_use(number)) remaining_pages.set(number);
+      if (checkpoint_->layout.is_in_use(number)) copy.remaining_pages.set(number);
     }
   });
 }
@@ -106,7 +107,8 @@ void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointP
     copy.remaining_pages.resize(plan.layout.page_count + 1);
     if (copy.delta_base_index) {
       for (size_t position = 0; position < written.size(); ++position) {
-        const bool is_in_base = summary && summary->write_indexes[position] <= *copy.delta_base_index;
+        const bool is_in_base = summary && summary->write_indexes[position] <= *copy.delta_base_index &&
+                                !copy.early_pages.contains(written[position]);
         if (!is_in_base && plan.layout.is_in_use(written[position]))
           copy.remaining_pages.set(written[position]);
       }

@@ -50,6 +50,8 @@ class CopyTracker {
   struct Copy {
     boost::dynamic_bitset<> remaining_pages;  // By page number.
     std::optional<Index> delta_base_index;
+    // Were added while the checkpoint preceded the base, so the copy may have read outdated versions of them.
+    PageSet early_pages;
     PageNumber last_taken_page = 0;
     bool has_passed_end = false;
     TimePoint last_progress_time;

@@ -143,12 +143,28 @@ TEST(PageDeltaTest, GivesTheSourcePagesDespitePowerLossDuringTheTransferAndTheIn
   }
 }
 
-TEST(PageDeltaTest, OmitsWhatTheSourceCheckpointsLaterThanTheBase) {
-  TestReplica source(1);
-  DatabaseCopySource copy(*source.store, kChunkBytes, Index{20});
-  source.write_checkpoint(22);
-  EXPECT_GT(copy.get_remaining_bytes(), kPageBytes);
-  EXPECT_LE(copy.get_remaining_bytes(), 11 * kPageBytes);
+TEST(PageDeltaTest, IsSmallAndCurrentIfTheSourceCheckpointPrecedesTheBase) {
+  for (const uint64_t source_index : {0, 1, 100}) {
+    TestReplica source(1);
+    TestReplica receiver(2);
+    if (source_index > 0) source.write_checkpoint(source_index);
+    receiver.write_checkpoint(200);
+    const PageDeltaBase base{receiver.store->get_checkpoint_metadata()};
+    receiver.store.reset();
+    DatabaseCopySource copy(*source.store, kChunkBytes, Index{200});
+    copy.add_pages(PageSet({{1, 100}}));  // As if they were damaged.
+    DatabaseCopyTarget target(receiver.disk, kDeltaDirectory, copy.get_copy_id(), base);
+    while (copy.get_remaining_bytes() > 0)
+      target.write_chunk(copy.read_chunk(target.get_next_sequence_number()).value());
+    source.write_checkpoint(202);
+    EXPECT_LE(copy.get_remaining_bytes(), 110 * kPageBytes);
+    while (!target.is_complete())
+      target.write_chunk(copy.read_chunk(target.get_next_sequence_number()).value());
+
+    apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory);
+    receiver.open_store();
+    expect_same_files(source.store->get_file(), receiver.store->get_file());
+  }
 }
 
 TEST(PageDeltaTest, DamagedOrUnfittingDeltaChangesNothing) {
