@@ -16,6 +16,9 @@ class MemoryLease;
 
 namespace quorate::sql {
 
+class ResultStream;
+class StreamDigest;
+
 using Digest = std::array<uint8_t, 16>;
 using RandomSeed = std::array<uint8_t, 32>;
 
@@ -41,6 +44,9 @@ struct Expectation {
   std::optional<int64_t> statement_time_us;
   // It has succeeded, and has read only pages. So only the master needs to repeat it.
   bool is_pure_read = false;
+  // Unless it is 0, the result had a stream, and `result_digest` covers this many batches.
+  uint64_t streamed_batch_count = 0;
+  Unencoded<std::shared_ptr<const StreamDigest>> stream_digest;  // On the client's node, it has their newest values.
 };
 
 struct SessionSetting {
@@ -85,6 +91,8 @@ struct StatementResult {
   // Of a large result: its part of the working memory pool, which lasts as long as the result.
   Unencoded<std::shared_ptr<MemoryLease>> lease;
   Unencoded<bool> is_repeated{};  // It is the recorded result of an earlier attempt with its request ID.
+  // If it is set, more rows may follow `values`, and `tag` does not count them.
+  Unencoded<std::shared_ptr<ResultStream>> stream;
 };
 
 // With an error, nothing took effect, and `statements` holds the results before the failing statement.

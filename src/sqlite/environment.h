@@ -60,6 +60,12 @@ class Environment {
   // Cancels or terminates `session`. Returns false if it is gone.
   virtual bool signal_session(const SessionActivity& /*session*/, bool /*terminates*/) { return false; }
 
+  // Whether the execution is a read or a block on its client's node.
+  virtual bool is_local() const { return false; }
+  // Called when a local query's rows fill a batch of `batch_bytes`. If it returns true, the query is suspended:
+  // see Executor::detach_query.
+  virtual bool try_begin_stream(size_t /*batch_bytes*/) { return false; }
+
   // Called every few thousand virtual machine steps. Throws SqlException to stop the execution.
   virtual void check_interrupt() = 0;
 

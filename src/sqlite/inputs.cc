@@ -142,6 +142,21 @@ std::optional<int64_t> Inputs::take_replayed_value(std::string_view name) {
   return value;
 }
 
+bool Inputs::try_begin_stream(size_t batch_bytes) {
+  if (is_replaying_) return true;
+  return (recording_ == nullptr || recording_->sequence_values.empty()) &&
+         environment_->try_begin_stream(batch_bytes);
+}
+
+Inputs Inputs::fork_statement() {
+  get_statement_time_us();
+  if (recording_) fill_random_bytes({});
+  Inputs fork = *this;
+  fork.recording_ = nullptr;
+  fork.transaction_generator_.reset();
+  return fork;
+}
+
 void Inputs::check_interrupt() {
   if (environment_) call_external([&] { environment_->check_interrupt(); });
 }

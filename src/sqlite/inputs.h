@@ -59,6 +59,13 @@ class Inputs {
 
   bool is_import() const { return environment_->is_import(); }
 
+  // See Environment. A replay needs no permission, and a statement that has drawn values gets none.
+  bool try_begin_stream(size_t batch_bytes);
+  // Returns the inputs with which the running statement can go on after end_statement. Its expectation then
+  // needs no more than it has.
+  Inputs fork_statement();
+  void set_environment(Environment& environment) { environment_ = &environment; }
+
   // Does nothing outside a transaction.
   void check_interrupt();
 

@@ -25,6 +25,7 @@ class SqlitePageCache {
 
   // Starts a transaction, which validates the pages that it finds.
   void attach(storage::PageTransaction& pages);
+  void replace_pages(storage::PageTransaction& pages) { pages_ = &pages; }
   // Records that `contents`, if it is the buffer of page `number`, has just been read or written.
   void set_stamp(storage::PageNumber number, const void* contents, storage::PageStamp stamp);
   // Call if SQLite may have changed pages of this transaction without writing them.

@@ -17,12 +17,12 @@ MemoryPool& get_pool() {
 }
 
 // The default VFS's file follows it in memory.
-struct TemporaryFile : sqlite3_file {
-  int64_t size_bytes = 0;  // The largest that it has had.
+struct SortFile : sqlite3_file {
+  TemporaryFileBudget::FileCharge charge;
 };
 
 sqlite3_file* get_inner_file(sqlite3_file* file) {
-  return reinterpret_cast<sqlite3_file*>(static_cast<TemporaryFile*>(file) + 1);
+  return reinterpret_cast<sqlite3_file*>(static_cast<SortFile*>(file) + 1);
 }
 
 template <auto method, typename... Arguments>
@@ -32,17 +32,16 @@ int forward_call(sqlite3_file* file, Arguments... arguments) {
 }
 
 int write_file(sqlite3_file* file, const void* buffer, int size, sqlite3_int64 offset) {
-  int64_t& size_bytes = static_cast<TemporaryFile*>(file)->size_bytes;
-  if (offset + size > size_bytes) {
-    if (!TemporaryFileBudget::add_bytes(offset + size - size_bytes)) return SQLITE_FULL;
-    size_bytes = offset + size;
-  }
+  if (!TemporaryFileBudget::try_grow_file(static_cast<SortFile*>(file)->charge, offset + size))
+    return SQLITE_FULL;
   const int result = forward_call<&sqlite3_io_methods::xWrite>(file, buffer, size, offset);
   return result == SQLITE_FULL ? kTemporaryDiskFullCode : result;
 }
 
 int close_file(sqlite3_file* file) {
-  TemporaryFileBudget::add_bytes(-static_cast<TemporaryFile*>(file)->size_bytes);
+  TemporaryFileBudget::FileCharge& charge = static_cast<SortFile*>(file)->charge;
+  TemporaryFileBudget::release_file(charge);
+  std::destroy_at(&charge);
   return forward_call<&sqlite3_io_methods::xClose>(file);
 }
 
@@ -65,8 +64,8 @@ constexpr sqlite3_io_methods kMethods = {
 
 }  // namespace
 
-TemporaryFileBudget::TemporaryFileBudget(bool is_limited)
-    : max_bytes_(is_limited ? process_limit_bytes.load() : SIZE_MAX), lease_(get_pool(), max_bytes_) {
+TemporaryFileBudget::TemporaryFileBudget(TemporaryFileLimit limit)
+    : limit_(limit), max_bytes_(limit == TemporaryFileLimit::kCommand ? process_limit_bytes.load() : SIZE_MAX), lease_(get_pool(), max_bytes_) {
   thread_budget = this;
 }
 
@@ -76,6 +75,7 @@ TemporaryFileBudget::~TemporaryFileBudget() {
 
 void TemporaryFileBudget::throw_if_exceeded() const {
   if (!refused_bytes_) return;
+  if (limit_ == TemporaryFileLimit::kDiskQuota) throw SqlException(make_disk_quota_error());
   if (*refused_bytes_ <= max_bytes_) throw make_pool_exhausted_error();
   throw SqlException(
       sqlstate::kProgramLimitExceeded,
@@ -83,30 +83,44 @@ void TemporaryFileBudget::throw_if_exceeded() const {
                   max_bytes_ / kMiB));
 }
 
-bool TemporaryFileBudget::add_bytes(int64_t byte_count) {
+bool TemporaryFileBudget::try_grow_file(FileCharge& charge, int64_t size_bytes) {
   TemporaryFileBudget* budget = thread_budget;
-  if (budget == nullptr) return true;
-  if (byte_count > 0) {
-    const auto total_bytes = static_cast<size_t>(budget->used_bytes_ + byte_count);
-    if (total_bytes > budget->max_bytes_ || !budget->lease_.try_grow(total_bytes)) {
-      budget->refused_bytes_ = total_bytes;
-      return false;
-    }
+  if (budget == nullptr || size_bytes <= charge.size_bytes) return true;
+  const int64_t added_bytes = size_bytes - charge.size_bytes;
+  const auto total_bytes = static_cast<size_t>(budget->used_bytes_ + added_bytes);
+  const bool uses_quota = budget->limit_ == TemporaryFileLimit::kDiskQuota;
+  if (uses_quota ? !charge.disk_lease.try_grow(size_bytes)
+                 : total_bytes > budget->max_bytes_ || !budget->lease_.try_grow(total_bytes)) {
+    budget->refused_bytes_ = total_bytes;
+    return false;
   }
-  budget->used_bytes_ += byte_count;
+  charge.size_bytes = size_bytes;
+  if (!uses_quota) {
+    charge.budget_bytes += added_bytes;
+    budget->used_bytes_ += added_bytes;
+  }
   return true;
+}
+
+void TemporaryFileBudget::release_file(const FileCharge& charge) {
+  if (thread_budget != nullptr) thread_budget->used_bytes_ -= charge.budget_bytes;
 }
 
 void TemporaryFileBudget::set_limit(size_t limit_bytes) {
   process_limit_bytes = limit_bytes;
 }
 
+void set_default_temporary_directory(const std::filesystem::path& directory) {
+  if (secure_getenv("TMPDIR") == nullptr && secure_getenv("SQLITE_TMPDIR") == nullptr)
+    sqlite3_temp_directory = sqlite3_mprintf("%s", directory.c_str());
+}
+
 int get_temporary_file_struct_bytes(const sqlite3_vfs& default_vfs) {
-  return static_cast<int>(sizeof(TemporaryFile)) + default_vfs.szOsFile;
+  return static_cast<int>(sizeof(SortFile)) + default_vfs.szOsFile;
 }
 
 int open_temporary_file(sqlite3_vfs& default_vfs, sqlite3_file* file, int flags, int* output_flags) {
-  new (file) TemporaryFile{};
+  new (file) SortFile{};
   const int result = default_vfs.xOpen(&default_vfs, nullptr, get_inner_file(file), flags, output_flags);
   if (result == SQLITE_OK) file->pMethods = &kMethods;
   return result;

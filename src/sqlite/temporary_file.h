@@ -6,35 +6,53 @@
 #include <optional>
 
 #include "base/memory/memory_pool.h"
+#include "base/temporary_file.h"
 
 namespace quorate::sql {
 
 // The extended result code of a write to a full disk. SQLITE_FULL also has causes that every node meets.
 constexpr int kTemporaryDiskFullCode = SQLITE_IOERR | (255 << 8);
 
+enum class TemporaryFileLimit : uint8_t {
+  kCommand,    // That of set_limit, which every node can meet.
+  kNone,       // The files count towards the sum of those.
+  kDiskQuota,  // See base/temporary_file.h. The files may outlast the budget.
+};
+
 // While it exists, a write to a temporary file on this thread fails with SQLITE_FULL if it would take the
 // thread's open files, or those of all budgets together, past the limit. Budgets do not nest.
 class TemporaryFileBudget {
  public:
-  // Without `is_limited` the files count towards the sum, but no write fails.
-  explicit TemporaryFileBudget(bool is_limited);
+  explicit TemporaryFileBudget(TemporaryFileLimit limit);
   TemporaryFileBudget(const TemporaryFileBudget&) = delete;
   ~TemporaryFileBudget();
 
   // Throws 54000 or 53000 if it has made a write fail.
   void throw_if_exceeded() const;
 
-  // Returns whether this thread's budget, if it has one, allows the change.
-  static bool add_bytes(int64_t byte_count);
+  // What one file counts.
+  struct FileCharge {
+    int64_t size_bytes = 0;  // The largest that it has had.
+    int64_t budget_bytes = 0;
+    DiskLease disk_lease;
+  };
+
+  // Returns whether this thread's budget, if it has one, lets the file grow to `size_bytes`.
+  static bool try_grow_file(FileCharge& charge, int64_t size_bytes);
+  static void release_file(const FileCharge& charge);
   // Sets the process's limit, for later budgets. There is none at first. Thread-safe.
   static void set_limit(size_t limit_bytes);
 
  private:
+  const TemporaryFileLimit limit_;
   const size_t max_bytes_;
   MemoryLease lease_;
   int64_t used_bytes_ = 0;
   std::optional<size_t> refused_bytes_;  // The total that a failed write would have reached.
 };
+
+// Call before any thread uses SQLite. TMPDIR and SQLITE_TMPDIR take precedence.
+void set_default_temporary_directory(const std::filesystem::path& directory);
 
 // The szOsFile that open_temporary_file needs.
 int get_temporary_file_struct_bytes(const sqlite3_vfs& default_vfs);

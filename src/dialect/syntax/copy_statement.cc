@@ -65,10 +65,11 @@ void read_option(TokenCursor& cursor, CopyOptions& options, ExplicitOptions& exp
     cursor.throw_error(index, sqlstate::kSyntaxError, "conflicting or redundant options");
   if (is_format) {
     const std::string format = name == "format" ? to_lower(read_option_value(cursor)) : name;
-    if (format != "csv" && format != "text") {
-      cursor.throw_unsupported(index, "COPY format " + quote_for_message(format), "Use text or csv.");
+    if (format != "csv" && format != "text" && format != "binary") {
+      cursor.throw_unsupported(index, "COPY format " + quote_for_message(format), "Use text, csv or binary.");
     }
     options.is_csv = format == "csv";
+    options.is_binary.value = format == "binary";
   } else if (name == "header") {
     options.header = read_header_option(cursor);
   } else if (name == "delimiter") {
@@ -95,6 +96,10 @@ void read_option(TokenCursor& cursor, CopyOptions& options, ExplicitOptions& exp
 }
 
 void apply_explicit_options(CopyOptions& options, const ExplicitOptions& explicit_options) {
+  if (options.is_binary.value && (explicit_options.delimiter || explicit_options.null_text))
+    throw SqlException(sqlstate::kSyntaxError, "cannot specify DELIMITER or NULL in BINARY mode");
+  if (options.is_binary.value && options.header != CopyHeader::kAbsent)
+    throw SqlException(sqlstate::kFeatureNotSupported, "cannot specify HEADER in BINARY mode");
   if (!options.is_csv && (explicit_options.quote || explicit_options.escape)) {
     throw SqlException(sqlstate::kFeatureNotSupported,
                        "COPY quote and escape are available only in CSV mode");

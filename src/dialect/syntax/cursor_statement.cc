@@ -5,6 +5,9 @@
 namespace quorate::sql {
 namespace {
 
+// More than any result has, and too few to overflow a position.
+constexpr int64_t kAllRowCount = int64_t{1} << 60;
+
 CursorDetails read_declaration(TokenCursor& cursor) {
   CursorDetails details{cursor.read_folded_name()};
   while (!cursor.accept_token("CURSOR")) {
@@ -12,8 +15,10 @@ CursorDetails read_declaration(TokenCursor& cursor) {
       cursor.throw_unsupported(cursor.get_index(), "a binary cursor",
                                "Ask for binary results in the Bind message of FETCH.");
     if (cursor.accept_sequence({"NO", "SCROLL"})) {
-      details.is_forward_only = true;
-    } else if (!cursor.accept_any({"SCROLL", "INSENSITIVE", "ASENSITIVE"})) {
+      details.scrolling = CursorScrolling::kNoScroll;
+    } else if (cursor.accept_token("SCROLL")) {
+      details.scrolling = CursorScrolling::kScroll;
+    } else if (!cursor.accept_any({"INSENSITIVE", "ASENSITIVE"})) {
       cursor.throw_syntax_error();
     }
   }
@@ -52,7 +57,7 @@ FetchDetails read_fetch(TokenCursor& cursor) {
                                                                  : kSequential;
   if (!word.is_any({"NEXT", "PRIOR", "FIRST", "LAST"})) {
     const std::optional<int64_t> count =
-        details.direction == kSequential && cursor.accept_token("ALL") ? INT32_MAX : read_count(cursor);
+        details.direction == kSequential && cursor.accept_token("ALL") ? kAllRowCount : read_count(cursor);
     if (!count && details.direction != kSequential) cursor.throw_syntax_error();
     details.count = count.value_or(1);
   }

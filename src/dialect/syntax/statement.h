@@ -116,11 +116,13 @@ struct PrepareDetails {
 std::string substitute_parameters(std::string_view text, std::span<const Type> types,
                                   std::span<const std::string> arguments);
 
+enum class CursorScrolling : uint8_t { kDefault, kScroll, kNoScroll };
+
 struct CursorDetails {
   std::string name;
   std::string query;             // A kRead.
   bool is_held = false;          // WITH HOLD.
-  bool is_forward_only = false;  // NO SCROLL.
+  CursorScrolling scrolling = CursorScrolling::kDefault;
 };
 
 struct FetchDetails {

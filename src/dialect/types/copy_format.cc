@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
@@ -13,6 +15,30 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kEndMarker = "\\.";
+constexpr std::string_view kBinarySignature("PGCOPY\n\377\r\n\0", 11);
+
+template <typename Integer>
+Integer parse_big_endian(std::string_view bytes) {
+  return boost::endian::endian_load<Integer, sizeof(Integer), boost::endian::order::big>(
+      reinterpret_cast<const unsigned char*>(bytes.data()));
+}
+
+template <typename Integer>
+void append_big_endian(std::string& output, Integer value) {
+  boost::endian::native_to_big_inplace(value);
+  output.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+void append_binary_row(std::string& output, std::span<const Value> row, std::span<const Column> columns) {
+  append_big_endian(output, static_cast<int16_t>(row.size()));
+  for (size_t index = 0; index < row.size(); ++index) {
+    append_big_endian<int32_t>(output, -1);
+    if (std::holds_alternative<Null>(row[index])) continue;
+    const size_t start = output.size();
+    append_binary_value(output, row[index], columns[index].type);
+    boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&output[start - 4]), output.size() - start);
+  }
+}
 
 bool is_line_break(char character) {
   return character == '\n' || character == '\r';
@@ -55,6 +81,16 @@ void append_text_field(std::string& output, std::string_view field, const CopyOp
   }
 }
 
+// False for some fields that need no quotes or escapes either.
+bool is_plain_field(std::string_view field, const CopyOptions& options) {
+  bool has_special_character = false;
+  for (const char character : field) {  // Without a branch, so that it is vectorized.
+    has_special_character |= (static_cast<uint8_t>(character) < ' ') | (character == '\\') |
+                             (character == options.delimiter) | (character == options.quote);
+  }
+  return !has_special_character && field != options.null_text && !field.starts_with(kByteOrderMark);
+}
+
 void append_field(std::string& output, std::string_view field, const CopyOptions& options,
                   bool forces_quotes = false) {
   if (options.is_csv) {
@@ -83,12 +119,87 @@ void check_forced_columns(const CopyOptions& options, std::span<const Column> co
   }
 }
 
-CopyReader::CopyReader(std::string_view data, CopyOptions options, std::vector<Column> columns)
-    : data_(data), options_(std::move(options)), columns_(std::move(columns)) {
-  if (data_.starts_with(kByteOrderMark)) data_.remove_prefix(kByteOrderMark.size());
+CopyReader::CopyReader(std::string_view data, CopyOptions options, std::vector<Column> columns,
+                       size_t max_row_bytes)
+    : all_data_(data), max_row_bytes_(max_row_bytes), options_(std::move(options)), columns_(std::move(columns)) {
+  if (!options_.is_binary.value && all_data_.starts_with(kByteOrderMark))
+    all_data_.remove_prefix(kByteOrderMark.size());
 }
 
 bool CopyReader::read_row(std::vector<Value>& row) {
+  data_ = all_data_.substr(0, offset_ + max_row_bytes_);
+  const auto check_row_size = [&] {
+    if (offset_ + 1 < data_.size() || data_.size() == all_data_.size()) return;
+    throw SqlException(Error{.sqlstate = sqlstate::kProgramLimitExceeded,
+                             .message = fmt::format("COPY line {}: the row exceeds the limit of {} bytes",
+                                                    row_line_number_, max_row_bytes_),
+                             .hint = options_.is_csv ? "Check for an unterminated quoted field." : ""});
+  };
+  bool has_row = false;
+  try {
+    has_row = options_.is_binary.value ? read_binary_row(row) : read_text_row(row);
+  } catch (const SqlException&) {
+    check_row_size();
+    throw;
+  }
+  check_row_size();
+  return has_row;
+}
+
+void CopyReader::throw_column_error(Error error, size_t column_index) const {
+  error.column = columns_[column_index].name;
+  error.message = fmt::format("COPY line {}, column {}: {}", row_line_number_, error.column, error.message);
+  throw SqlException(std::move(error));
+}
+
+std::string_view CopyReader::read_bytes(size_t size) {
+  const std::string_view bytes = data_.substr(offset_, size);
+  offset_ += bytes.size();
+  if (bytes.size() < size) throw_format_error(line_number_, "unexpected EOF in COPY data");
+  return bytes;
+}
+
+void CopyReader::read_binary_header() {
+  constexpr uint32_t kCriticalFlags = 0xffff'0000;
+  if (!data_.starts_with(kBinarySignature))
+    throw_format_error(1, "COPY file signature not recognized", "Check the FORMAT option.");
+  offset_ = kBinarySignature.size();
+  if ((parse_big_endian<uint32_t>(read_bytes(4)) & kCriticalFlags) != 0)
+    throw_format_error(1, "unrecognized critical flags in COPY file header");
+  read_bytes(parse_big_endian<uint32_t>(read_bytes(4)));  // The header's extension.
+}
+
+bool CopyReader::read_binary_row(std::vector<Value>& row) {
+  if (offset_ == 0) read_binary_header();
+  if (offset_ == data_.size()) return false;
+  row_line_number_ = line_number_;
+  const auto field_count = parse_big_endian<int16_t>(read_bytes(2));
+  if (field_count == -1) {
+    if (offset_ != data_.size()) throw_format_error(line_number_, "received copy data after EOF marker");
+    return false;
+  }
+  if (std::cmp_not_equal(field_count, columns_.size())) {
+    throw_format_error(line_number_,
+                       fmt::format("row field count is {}, expected {}", field_count, columns_.size()));
+  }
+  row.assign(columns_.size(), Value());
+  for (size_t index = 0; index < row.size(); ++index) {
+    const auto size = parse_big_endian<int32_t>(read_bytes(4));
+    if (size == -1) continue;
+    if (size < 0) throw_format_error(line_number_, "invalid field size");
+    const std::string_view bytes = read_bytes(size);
+    try {
+      row[index] = decode_binary_parameter(bytes, columns_[index].type);
+      convert_parameter_value(row[index], columns_[index].type);
+    } catch (const SqlException& exception) {
+      throw_column_error(exception.get_error(), index);
+    }
+  }
+  ++line_number_;
+  return true;
+}
+
+bool CopyReader::read_text_row(std::vector<Value>& row) {
   if (offset_ == 0 && (data_.starts_with("\xFF\xFE") || data_.starts_with("\xFE\xFF"))) {
     throw_format_error(1, "the data is UTF-16", "Save the file as UTF-8.");
   }
@@ -101,11 +212,7 @@ bool CopyReader::read_row(std::vector<Value>& row) {
     try {
       convert_parameter_value(row[index], columns_[index].type);
     } catch (const SqlException& exception) {
-      Error error = exception.get_error();
-      error.column = columns_[index].name;
-      error.message =
-          fmt::format("COPY line {}, column {}: {}", row_line_number_, error.column, error.message);
-      throw SqlException(std::move(error));
+      throw_column_error(exception.get_error(), index);
     }
   }
   return true;
@@ -245,6 +352,8 @@ void CopyReader::check_field_count(const std::vector<Value>& fields) const {
 }
 
 void append_copy_header(std::string& output, std::span<const Column> columns, const CopyOptions& options) {
+  if (options.is_binary.value) output.append(kBinarySignature).append(8, '\0');  // No flags and no extension.
+  if (options.header == CopyHeader::kAbsent) return;
   for (size_t index = 0; index < columns.size(); ++index) {
     if (index > 0) output += options.delimiter;
     append_field(output, columns[index].name, options);
@@ -254,6 +363,7 @@ void append_copy_header(std::string& output, std::span<const Column> columns, co
 
 void append_copy_row(std::string& output, std::span<const Value> row, std::span<const Column> columns,
                      const CopyOptions& options) {
+  if (options.is_binary.value) return append_binary_row(output, row, columns);
   std::string field;
   for (size_t index = 0; index < row.size(); ++index) {
     if (index > 0) output += options.delimiter;
@@ -261,11 +371,20 @@ void append_copy_row(std::string& output, std::span<const Value> row, std::span<
       output += options.null_text;
       continue;
     }
-    field.clear();
-    append_text_value(field, row[index], columns[index].type, get_session_time_zone());
-    append_field(output, field, options, options.forced_quotes.contains(columns[index].name));
+    const size_t start = output.size();
+    append_text_value(output, row[index], columns[index].type, get_session_time_zone());
+    const std::string_view text = std::string_view(output).substr(start);
+    const bool forces_quotes = options.forced_quotes.contains(columns[index].name);
+    if (!forces_quotes && is_plain_field(text, options)) continue;
+    field = text;
+    output.resize(start);
+    append_field(output, field, options, forces_quotes);
   }
   output += '\n';
+}
+
+void append_copy_trailer(std::string& output, const CopyOptions& options) {
+  if (options.is_binary.value) append_big_endian<int16_t>(output, -1);
 }
 
 }  // namespace quorate::sql

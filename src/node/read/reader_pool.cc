@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "execution/master/request_retention.h"
 #include "node/interrupt.h"
+#include "node/read/query_stream.h"
 #include "sql/request_ids/request_record.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
@@ -94,18 +95,18 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   sql::StatementResult read(const std::string& user, const sql::Statement& statement) override {
     const absl::Cleanup end = [this] { end_statement(); };
     const auto run = [&] { return start_statement().read_local(user, statement); };
-    return has_block_state_ ? run() : run_repeatable(run);
+    return attach_stream(has_block_state_ ? run() : run_repeatable(run));
   }
   sql::StatementResult execute(const std::string& user, sql::Statement& statement) override {
     const absl::Cleanup end = [this] { end_statement(); };
     // A second attempt would report its calls to the lock probe twice.
     if (std::exchange(has_block_state_, true) || lock_probe_ != nullptr)
-      return start_statement().execute_local(user, statement);
+      return attach_stream(start_statement().execute_local(user, statement));
     bool is_retry = false;
-    return run_repeatable([&] {
+    return attach_stream(run_repeatable([&] {
       needs_restart_ = std::exchange(is_retry, true);
       return start_statement().execute_local(user, statement);
-    });
+    }));
   }
   void replay(const std::string& user, const sql::Statement& statement) override {
     const absl::Cleanup end = [this] { end_statement(); };
@@ -142,8 +143,8 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     if (!executor_) {
       std::unique_ptr<sql::Executor> executor = pool_.take_executor();
       executor->begin_local(pages_, *this);
-      if (suspended_) executor->resume_local(*suspended_);
       executor_ = std::move(executor);
+      if (suspended_) executor_->resume_local(*suspended_);
     }
     if (needs_restart_) {
       executor_->end_local();
@@ -156,8 +157,23 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     return *executor_;
   }
 
+  // A suspended query takes the executor with it.
+  sql::StatementResult attach_stream(sql::StatementResult result) {
+    if (!stream_lease_ || !executor_->find_query_bytes()) return result;
+    const auto stream = std::make_shared<QueryStream>(
+        QueryStream::Host{pool_.replica_.get_pages(), pool_.slow_block_statements_,
+                          std::bind_front(&ReaderPool::return_executor, &pool_)},
+        execution::CommittedSnapshot{pages_.get_snapshot().share(), records_}, std::move(executor_),
+        std::move(stream_lease_), suspended_);
+    result.lease.value.reset();
+    stream->update_lease(result.values);
+    result.stream.value = stream;
+    return result;
+  }
+
   // An idle block holds no permit.
   void end_statement() {
+    stream_lease_.reset();
     activity_.reset();
     if (std::exchange(has_drawn_key_, false)) key_draws_->updated_row_count = updated_rows_.size();
     if (!is_read()) release_permit();
@@ -185,7 +201,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   // Throws if the statement has been cancelled or has timed out.
   void check_deadline(TimePoint now) const {
     if (std::optional<Error> error = poll_interrupt(interrupt_, now)) throw SqlException(std::move(*error));
-    execution::check_default_time_limit(interrupt_.deadline, now - statement_started_at_);
+    // The commit of a write repeats its transaction, as a command.
+    if (get_write_attempt_count() != 0)
+      execution::check_default_time_limit(interrupt_.deadline, now - statement_started_at_);
   }
 
   // Returns nullopt if the working memory pool is full.
@@ -234,6 +252,11 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     if (error) throw SqlException(std::move(*error));
   }
 
+  bool is_local() const override { return true; }
+  bool try_begin_stream(size_t batch_bytes) override {
+    stream_lease_ = QueryStream::try_lease_memory(batch_bytes);
+    return stream_lease_ != nullptr;
+  }
   sql::LockProbe* find_lock_probe() override { return lock_probe_; }
   const sql::ClusterActivity* find_activity() override {
     if (!activity_) {
@@ -316,6 +339,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   absl::flat_hash_map<std::string, int64_t> snapshot_counters_;  // By sequence.
   sql::LockProbe* lock_probe_ = nullptr;
   std::unique_ptr<sql::ClusterActivity> activity_;  // Of the running statement.
+  std::unique_ptr<MemoryLease> stream_lease_;  // Likewise.
   Interrupt interrupt_;
   Index key_index_;
   const TimePoint opened_at_ = Clock::now();

@@ -24,10 +24,11 @@ void count_error(const std::string& sqlstate) {
   counter->Increment();
 }
 
-void append_copy_response(std::string& output, char type, size_t column_count) {
+void append_copy_response(std::string& output, char type, size_t column_count, const sql::CopyOptions& options) {
+  const char format = options.is_binary.value ? 1 : 0;
   MessageWriter message(output, type);
-  message.add_byte(0).add_int16(column_count);
-  for (size_t index = 0; index < column_count; ++index) message.add_int16(0);  // The text format.
+  message.add_byte(format).add_int16(column_count);
+  for (size_t index = 0; index < column_count; ++index) message.add_int16(format);
   message.finish();
 }
 
@@ -118,23 +119,33 @@ void append_data_row(std::string& output, std::span<const sql::Value> row,
   message.finish();
 }
 
-void append_copy_in_response(std::string& output, size_t column_count) {
-  append_copy_response(output, 'G', column_count);
+void append_copy_in_response(std::string& output, size_t column_count, const sql::CopyOptions& options) {
+  append_copy_response(output, 'G', column_count, options);
 }
 
-void append_copy_out(std::string& output, const sql::StatementResult& result,
-                     const sql::CopyOptions& options) {
-  const size_t column_count = result.columns.size();
-  append_copy_response(output, 'H', column_count);
-  if (options.header != sql::CopyHeader::kAbsent) {
+void append_copy_start(std::string& output, std::span<const sql::Column> columns,
+                       const sql::CopyOptions& options) {
+  append_copy_response(output, 'H', columns.size(), options);
+  if (options.header == sql::CopyHeader::kAbsent) return;
+  MessageWriter message(output, 'd');
+  sql::append_copy_header(output, columns, options);
+  message.finish();
+}
+
+// Drivers expect the header of the binary format in the message of the first row, or else of the trailer.
+void append_copy_data(std::string& output, std::span<const sql::Value> row, std::span<const sql::Column> columns,
+                      const sql::CopyOptions& options, bool is_first_row) {
+  MessageWriter message(output, 'd');
+  if (is_first_row && options.is_binary.value) sql::append_copy_header(output, columns, options);
+  sql::append_copy_row(output, row, columns, options);
+  message.finish();
+}
+
+void append_copy_end(std::string& output, const sql::CopyOptions& options, bool has_rows) {
+  if (options.is_binary.value) {
     MessageWriter message(output, 'd');
-    sql::append_copy_header(output, result.columns, options);
-    message.finish();
-  }
-  for (size_t offset = 0; offset < result.values.size(); offset += column_count) {
-    MessageWriter message(output, 'd');
-    sql::append_copy_row(output, std::span(result.values).subspan(offset, column_count), result.columns,
-                         options);
+    if (!has_rows) sql::append_copy_header(output, {}, options);
+    sql::append_copy_trailer(output, options);
     message.finish();
   }
   append_empty_message(output, EmptyMessage::kCopyDone);

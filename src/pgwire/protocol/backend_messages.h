@@ -54,9 +54,12 @@ void append_row_description(std::string& output, std::span<const sql::Column> co
 void append_data_row(std::string& output, std::span<const sql::Value> row,
                      std::span<const sql::Column> columns, const Formats& formats);
 
-void append_copy_in_response(std::string& output, size_t column_count);
-// Appends CopyOutResponse, the rows of `result` and CopyDone. Throws as append_data_row does.
-void append_copy_out(std::string& output, const sql::StatementResult& result,
-                     const sql::CopyOptions& options);
+void append_copy_in_response(std::string& output, size_t column_count, const sql::CopyOptions& options);
+// The messages of a COPY TO, up to its CopyDone.
+void append_copy_start(std::string& output, std::span<const sql::Column> columns,
+                       const sql::CopyOptions& options);
+void append_copy_data(std::string& output, std::span<const sql::Value> row, std::span<const sql::Column> columns,
+                      const sql::CopyOptions& options, bool is_first_row);
+void append_copy_end(std::string& output, const sql::CopyOptions& options, bool has_rows);
 
 }  // namespace quorate::pgwire

@@ -56,7 +56,7 @@ void Connection::update() {
   while (!is_waiting_for_writability_ && !session_.get_output().empty()) {
     if (!send_output()) {
       if (!has_input_ended_) return end_input();
-      session_.consume_output(session_.get_output().size());
+      session_.discard_output();
     }
     session_.make_progress();
   }

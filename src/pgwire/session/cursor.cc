@@ -1,34 +1,48 @@
 #include "pgwire/session/cursor.h"
 
-#include "base/sqlstate.h"
-
 namespace quorate::pgwire {
 
-uint64_t Cursor::fetch_rows(const sql::FetchDetails& fetch, std::vector<sql::Value>* values) {
-  using enum sql::FetchDetails::Direction;
-  const std::vector<sql::Value>& rows = portal->result->values;
-  const auto column_count = std::ssize(get_columns());
-  const int64_t end = std::ssize(rows) / std::max<int64_t>(column_count, 1) + 1;
-  const int64_t origin = fetch.direction != kAbsolute ? position : fetch.count < 0 ? end : 0;
-  const int64_t target = std::clamp<int64_t>(origin + fetch.count, 0, end);
-  const bool rereads_row = target == position && position > 0 && position < end && values != nullptr;
-  if (is_forward_only && (target < position || rereads_row || fetch.count < 0)) {
-    throw SqlException(Error{.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
-                             .message = "cursor can only scan forward",
-                             .hint = "Declare it with SCROLL."});
+using enum sql::FetchDetails::Direction;
+
+CursorFetch::CursorFetch(std::shared_ptr<CursorRows> rows, const sql::FetchDetails& fetch, bool returns_rows)
+    : rows_(std::move(rows)), fetch_(fetch), returns_rows_(returns_rows) {
+  if (fetch_.count < 0) rows_->check_can_scroll();
+  if (fetch_.direction != kAbsolute || fetch_.count >= 0 || rows_->find_end()) choose_rows();
+}
+
+void CursorFetch::choose_rows() {
+  const int64_t end = rows_->find_end().value_or(INT64_MAX);
+  const int64_t position = std::min(rows_->position, end);
+  const int64_t origin = fetch_.direction != kAbsolute ? position : fetch_.count < 0 ? end : 0;
+  target_row_ = std::clamp<int64_t>(origin + fetch_.count, 0, end);
+  if (target_row_ < position || (target_row_ == position && position > 0 && position < end && returns_rows_))
+    rows_->check_can_scroll();
+  step_ = target_row_ < position ? -1 : 1;
+  next_row_ = fetch_.direction == kSequential && target_row_ != position ? position + step_ : target_row_;
+  rows_->position = target_row_;
+  has_chosen_rows_ = true;
+}
+
+bool CursorFetch::is_in_memory() const {
+  return has_chosen_rows_ && rows_->is_in_memory(next_row_) && rows_->is_in_memory(target_row_);
+}
+
+bool CursorFetch::read_batch(std::vector<sql::Value>& values, const Interrupt& interrupt) {
+  values.clear();
+  if (!has_chosen_rows_) {
+    rows_->load_toward(INT64_MAX, interrupt);
+    if (!rows_->find_end()) return true;
+    choose_rows();
   }
-  const int64_t step = target < position ? -1 : 1;
-  uint64_t row_count = 0;
-  for (int64_t row = fetch.direction == kSequential && target != position ? position + step : target;
-       row != target + step; row += step) {
-    if (row == 0 || row == end) continue;
-    ++row_count;
-    if (values != nullptr)
-      values->insert(values->end(), rows.begin() + (row - 1) * column_count,
-                     rows.begin() + row * column_count);
+  if (!rows_->is_in_memory(next_row_)) rows_->load_toward(next_row_, interrupt);
+  for (; next_row_ != target_row_ + step_ && rows_->is_in_memory(next_row_); next_row_ += step_) {
+    const std::span<const sql::Value> row = rows_->get_row(next_row_);
+    if (row.empty() && step_ > 0 && next_row_ != 0) return false;
+    if (row.empty()) continue;
+    ++row_count_;
+    if (returns_rows_) values.insert(values.end(), row.begin(), row.end());
   }
-  position = target;
-  return row_count;
+  return next_row_ != target_row_ + step_;
 }
 
 }  // namespace quorate::pgwire

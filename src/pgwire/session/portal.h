@@ -54,6 +54,7 @@ struct Portal {
   size_t sent_row_count = 0;
   size_t estimated_bytes = 0;  // Of `parameters`, and later of `result`.
 
+  bool has_stream() const { return result && result->stream.value; }
   // The columns that the client knows from an earlier Describe, if it has sent none for this portal.
   const std::vector<sql::Column>* find_cached_columns() const {
     return !has_received_describe && sent_columns && *sent_columns ? &**sent_columns : nullptr;

@@ -57,6 +57,12 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
     if (statement.is_described && !statement.description_error && statement.description.columns.empty() &&
         parsed.kind != StatementKind::kEmpty)
       throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
+    if (portal->has_stream()) {
+      context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, std::nullopt);
+      return transaction_.finish_streaming_work();
+    }
+  } else if (parsed.kind == StatementKind::kFetch) {
+    return run_fetch(std::move(portal), max_row_count);
   } else if (is_savepoint_statement(parsed.kind)) {
     return transaction_.run_savepoint_statement(std::move(portal));
   } else if (messages_.is_message_cancelled() && can_be_cancelled(parsed.kind, transaction_.get_status())) {
@@ -227,7 +233,7 @@ Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& state
   const node::Interrupt interrupt = context_.client.make_interrupt(TimePoint::max());
   if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
   const size_t column_count = co_await statements_.count_copy_columns(statement);
-  append_copy_in_response(context_.get_output(), column_count);
+  append_copy_in_response(context_.get_output(), column_count, std::get<sql::CopyDetails>(statement.parsed.details).options);
   is_receiving_copy_data_ = true;
   const absl::Cleanup end_copy = [this] { is_receiving_copy_data_ = false; };
   std::string data;
@@ -276,9 +282,6 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
     case StatementKind::kCommit:
     case StatementKind::kRollback:
       return run_transaction_end(portal);
-    case StatementKind::kFetch:
-      run_fetch(portal);
-      break;
     case StatementKind::kShow:
       run_show(context_, portal);
       portal.estimated_bytes += estimate_bytes(portal.result->values);
@@ -310,22 +313,36 @@ Task<> PortalRunner::declare_cursor(Portal& portal) {
   context_.pipeline.get_open_reply().add_start(
       rows, transaction_.defer_statement(take_statement(*rows), query->parsed));
   co_await transaction_.finish_deferred_work();
-  context_.portals.add_cursor(details.name, {rows, details.is_held, details.is_forward_only});
+  context_.portals.add_cursor(details.name, rows, details);
   portal.result = {.tag = portal.statement->parsed.verb};
 }
 
-void PortalRunner::run_fetch(Portal& portal) {
-  const sql::ParsedStatement& parsed = portal.statement->parsed;
-  const auto& fetch = std::get<sql::FetchDetails>(parsed.details);
-  Cursor& cursor = context_.portals.get_cursor(fetch.name);
-  sql::StatementResult& result = *portal.result;
+Task<> PortalRunner::run_fetch(std::shared_ptr<Portal> portal, size_t max_row_count) {
+  const sql::ParsedStatement& parsed = portal->statement->parsed;
+  const auto& details = std::get<sql::FetchDetails>(parsed.details);
+  const Cursor& cursor = context_.portals.get_cursor(details.name);
   const bool returns_rows = parsed.verb == "FETCH";
+  const auto fetch = std::make_shared<CursorFetch>(cursor.rows, details, returns_rows);
+  sql::StatementResult& result = portal->result.emplace();
   if (returns_rows) result.columns = cursor.get_columns();
-  result.tag =
-      fmt::format("{} {}", parsed.verb, cursor.fetch_rows(fetch, returns_rows ? &result.values : nullptr));
-  portal.time_zone = context_.settings.get_values().time_zone;
-  portal.interval_style = context_.settings.get_values().interval_style;
-  portal.estimated_bytes += estimate_bytes(result.values);
+  if (fetch->is_in_memory()) {
+    fetch->read_batch(result.values, {});
+  } else if (returns_rows) {
+    result.stream.value = fetch;
+  } else {
+    auto move_cursor = [fetch, interrupt = context_.client.make_interrupt(context_.make_deadline())] {
+      std::vector<sql::Value> values;
+      return fetch->read_batch(values, interrupt);
+    };
+    for (bool has_more_rows = true; has_more_rows;)
+      has_more_rows = co_await context_.client.await_reader(move_cursor);
+  }
+  result.tag = sql::format_command_tag(parsed.verb, fetch->get_row_count());
+  portal->time_zone = context_.settings.get_values().time_zone;
+  portal->interval_style = context_.settings.get_values().interval_style;
+  portal->estimated_bytes += estimate_bytes(result.values);
+  context_.pipeline.get_open_reply().add_execution(portal, max_row_count, std::nullopt);
+  if (portal->has_stream()) co_await transaction_.finish_streaming_work();
 }
 
 void PortalRunner::change_settings(Portal& portal) {

@@ -31,7 +31,7 @@ class PortalRunner {
   // Returns the statement index for the portal's slot, if the result depends on a commit.
   std::optional<size_t> run_session_statement(Portal& portal);
   Task<> declare_cursor(Portal& portal);
-  void run_fetch(Portal& portal);
+  Task<> run_fetch(std::shared_ptr<Portal> portal, size_t max_row_count);
   void change_settings(Portal& portal);
   std::optional<size_t> run_transaction_end(Portal& portal);
   void run_cleanup_statement(const sql::ParsedStatement& parsed);

@@ -6,14 +6,11 @@
 namespace quorate::pgwire {
 namespace {
 
-MemoryPool& get_portal_pool() {
-  static MemoryPool pool("portals");
-  return pool;
-}
+using sql::get_portal_pool;
 
 // Returns false if it has dropped the result for lack of memory.
 bool retain_result(Portal& portal) {
-  if (!portal.result) return true;
+  if (!portal.result || portal.has_stream()) return true;
   sql::StatementResult& result = *portal.result;
   std::shared_ptr<MemoryLease>& lease = result.lease.value;
   if (lease == nullptr) {
@@ -42,12 +39,13 @@ void PortalTable::check_cursor_name(const std::string& name) const {
     throw SqlException(sqlstate::kDuplicateCursor, fmt::format("cursor \"{}\" already exists", name));
 }
 
-void PortalTable::add_cursor(const std::string& name, Cursor cursor) {
-  if (!cursor.portal->result || !retain_result(*cursor.portal))
+void PortalTable::add_cursor(const std::string& name, const std::shared_ptr<Portal>& query,
+                             const sql::CursorDetails& details) {
+  if (!query->result || !retain_result(*query))
     throw SqlException(sqlstate::kBusy,
                        "cursors and suspended portals hold their whole share of memory_limit");
-  cursor.portal->bind_number = ++bind_count_;
-  cursors_.emplace(name, std::move(cursor));
+  query->bind_number = ++bind_count_;
+  cursors_.emplace(name, Cursor{query, std::make_shared<CursorRows>(query, details.scrolling), details.is_held});
 }
 
 Cursor& PortalTable::get_cursor(std::string_view name) {

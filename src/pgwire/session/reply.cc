@@ -108,7 +108,8 @@ void adapt_recorded_columns(sql::StatementResult& result, const std::vector<sql:
   }
 }
 
-void render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
+// Returns false, after the description, if the rows need a RowTransfer.
+bool render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
   const std::vector<sql::Column>* cached_columns = portal.find_cached_columns();
   const auto& expected_columns =
       cached_columns != nullptr ? *cached_columns : portal.statement->description.columns;
@@ -128,6 +129,7 @@ void render_rows(Portal& portal, size_t max_row_count, std::string& output, Memo
 
   const size_t row_count = column_count == 0 ? 0 : result.values.size() / column_count;
   const size_t first_row = portal.sent_row_count;
+  if (portal.has_stream() && (max_row_count == 0 || first_row + max_row_count > row_count)) return false;
   const size_t end_row = max_row_count == 0 ? row_count : std::min(row_count, first_row + max_row_count);
   reserve_output(
       std::span(result.values).subspan(first_row * column_count, (end_row - first_row) * column_count),
@@ -138,13 +140,33 @@ void render_rows(Portal& portal, size_t max_row_count, std::string& output, Memo
   }
   portal.sent_row_count = end_row;
 
-  if (end_row < row_count) return append_empty_message(output, EmptyMessage::kPortalSuspended);
-  if (first_row == 0) return append_command_complete(output, result.tag);
-  append_command_complete(output,
-                          sql::format_command_tag(portal.statement->parsed.verb, end_row - first_row));
+  if (end_row < row_count || portal.has_stream()) {
+    append_empty_message(output, EmptyMessage::kPortalSuspended);
+  } else if (first_row == 0) {
+    append_command_complete(output, result.tag);
+  } else {
+    append_command_complete(output, sql::format_command_tag(portal.statement->parsed.verb, end_row - first_row));
+  }
+  return true;
 }
 
-void render_execution(Portal& portal, size_t max_row_count, Index commit_index, std::string& output,
+// Likewise.
+bool render_copy_rows(const Portal& portal, std::string& output, MemoryAccount& memory) {
+  const sql::StatementResult& result = *portal.result;
+  const sql::CopyOptions& options = std::get<sql::CopyDetails>(portal.statement->parsed.details).options;
+  append_copy_start(output, result.columns, options);
+  if (portal.has_stream()) return false;
+  reserve_output(result.values, output, memory);
+  for (size_t offset = 0; offset < result.values.size(); offset += result.columns.size()) {
+    append_copy_data(output, std::span(result.values).subspan(offset, result.columns.size()), result.columns,
+                     options, /*is_first_row=*/offset == 0);
+  }
+  append_copy_end(output, options, /*has_rows=*/!result.values.empty());
+  return true;
+}
+
+// Likewise.
+bool render_execution(Portal& portal, size_t max_row_count, Index commit_index, std::string& output,
                       MemoryAccount& memory) {
   if (!portal.result) {
     throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run after its failure");
@@ -152,16 +174,15 @@ void render_execution(Portal& portal, size_t max_row_count, Index commit_index, 
   if (portal.shows_commit_index) portal.result->values = {std::to_string(commit_index.value)};
   const sql::ParsedStatement& parsed = portal.statement->parsed;
   if (parsed.kind == StatementKind::kEmpty) {
-    return append_empty_message(output, EmptyMessage::kEmptyQueryResponse);
+    append_empty_message(output, EmptyMessage::kEmptyQueryResponse);
+    return true;
   }
   const sql::TimeZoneScope time_zone(portal.time_zone);
   const sql::IntervalStyleScope interval_style(portal.interval_style);
   if (!is_copy(portal)) return render_rows(portal, max_row_count, output, memory);
-  if (parsed.kind == StatementKind::kCopyTo) {
-    reserve_output(portal.result->values, output, memory);
-    append_copy_out(output, *portal.result, std::get<sql::CopyDetails>(parsed.details).options);
-  }
+  if (parsed.kind == StatementKind::kCopyTo && !render_copy_rows(portal, output, memory)) return false;
   append_command_complete(output, portal.result->tag);
+  return true;
 }
 
 // Every other SQLSTATE would tell the client that the command had no effect.
@@ -204,10 +225,21 @@ void Reply::add_skip_flag(std::shared_ptr<bool> is_skipped) {
 
 std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::string& output,
                                    MemoryAccount& memory) {
+  distribute_results(outcome, find_failed_slot(outcome));
+  return render_slots(0, outcome, commit_index, output, memory);
+}
+
+std::optional<Error> Reply::resume_rendering(Index commit_index, std::string& output, MemoryAccount& memory) {
+  const std::unique_ptr<Pause> pause = std::move(pause_);
+  if (pause->transfer->error) return skip_from(slots_[pause->slot_index], *pause->transfer->error);
+  return render_slots(pause->slot_index + 1, pause->outcome, commit_index, output, memory);
+}
+
+std::optional<Error> Reply::render_slots(size_t first_index, Outcome& outcome, Index commit_index,
+                                         std::string& output, MemoryAccount& memory) {
   const Slot* failed_slot = find_failed_slot(outcome);
-  distribute_results(outcome, failed_slot);
-  size_t offset = 0;
-  for (const Slot& slot : slots_) {
+  size_t offset = first_index == 0 ? 0 : slots_[first_index - 1].offset;
+  for (const Slot& slot : std::span(slots_).subspan(first_index)) {
     output.append(bytes_, offset, slot.offset - offset);
     offset = slot.offset;
     if (&slot == failed_slot) return skip_from(slot, std::move(*outcome.result.error));
@@ -215,8 +247,13 @@ std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::str
     try {
       if (slot.kind == SlotKind::kDescription) {
         render_description(*slot.portal, output);
-      } else if (slot.kind == SlotKind::kExecution) {
-        render_execution(*slot.portal, slot.max_row_count, commit_index, output, memory);
+      } else if (slot.kind == SlotKind::kExecution &&
+                 !render_execution(*slot.portal, slot.max_row_count, commit_index, output, memory)) {
+        const size_t max_row_count = is_copy(*slot.portal) ? 0 : slot.max_row_count;
+        pause_ = std::make_unique<Pause>(
+            Pause{std::make_shared<RowTransfer>(RowTransfer{slot.portal, max_row_count}),
+                  static_cast<size_t>(&slot - slots_.data()), std::move(outcome)});
+        return std::nullopt;
       }
     } catch (const SqlException& exception) {
       output.resize(size_before_slot);

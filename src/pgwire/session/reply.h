@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 #include "pgwire/server/client_memory_budget.h"
-#include "pgwire/session/portal.h"
+#include "pgwire/session/row_transfer.h"
 
 namespace quorate::pgwire {
 
@@ -42,6 +42,10 @@ class Reply {
   // which `memory` has no room are such an error.
   std::optional<Error> render(Outcome outcome, Index commit_index, std::string& output,
                               MemoryAccount& memory);
+  // Null unless rendering has stopped at the rows of a stream. The caller then sends them, and calls
+  // resume_rendering, which is like render.
+  std::shared_ptr<RowTransfer> find_transfer() const { return pause_ ? pause_->transfer : nullptr; }
+  std::optional<Error> resume_rendering(Index commit_index, std::string& output, MemoryAccount& memory);
 
  private:
   enum class SlotKind : uint8_t { kDescription, kExecution, kStart };
@@ -59,6 +63,14 @@ class Reply {
     std::shared_ptr<bool> is_skipped;
   };
 
+  struct Pause {
+    std::shared_ptr<RowTransfer> transfer;
+    size_t slot_index = 0;
+    Outcome outcome;
+  };
+
+  std::optional<Error> render_slots(size_t first_index, Outcome& outcome, Index commit_index,
+                                    std::string& output, MemoryAccount& memory);
   const Slot* find_failed_slot(const Outcome& outcome) const;
   void distribute_results(Outcome& outcome, const Slot* failed_slot);
   Error skip_from(const Slot& slot, Error error);
@@ -68,6 +80,7 @@ class Reply {
   size_t slot_bytes_ = 0;
   bool may_return_rows_ = false;
   std::vector<SkipFlag> skip_flags_;
+  std::unique_ptr<Pause> pause_;
 };
 
 }  // namespace quorate::pgwire

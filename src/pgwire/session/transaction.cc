@@ -188,7 +188,7 @@ Task<> Transaction::look_up_request_id(bool is_linearizable) {
     result.command.error = exception.get_error();
   }
   if (result.command.error) co_await confirm_first_attempt(result);
-  resolve_local_run(std::move(result));
+  co_await resolve_local_run(std::move(result));
 }
 
 void Transaction::record_error() {
@@ -326,7 +326,8 @@ Task<> Transaction::reject_deferred_statements(Error error) {
   state_.deferred.clear();
   state_.deferred_locking.clear();
   state_.deferred_cursors.clear();
-  resolve_local_run({.command = {.error = std::move(error)}});
+  LocalRunResult result{.command = {.error = std::move(error)}};
+  co_await resolve_local_run(std::move(result));
 }
 
 Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_escalate) {
@@ -350,6 +351,7 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_e
   for (const auto& [index, portal] : cursors) {
     if (!portal->has_received_execute) run.cursor_indexes.push_back(index);
   }
+  const TimePoint deadline = SessionContext::make_deadline(state_.deferred_settings.timeout);
   LocalRunResult result = co_await run_locally(std::move(run), Index{});
   if (!result.escalated_statements.empty()) {
     state_.deferred = std::move(result.escalated_statements);
@@ -361,7 +363,7 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_e
     cursors.at(index)->query_error = std::make_shared<Error>(std::move(error));
     cursors.at(index)->is_query_skipped = true;
   }
-  resolve_local_run(std::move(result));
+  co_await resolve_local_run(std::move(result), deadline);
 }
 
 // For the deferred statements, with the settings under which the client sent them.
@@ -501,7 +503,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
   co_return result;
 }
 
-void Transaction::resolve_local_run(LocalRunResult result) {
+Task<> Transaction::resolve_local_run(LocalRunResult result, TimePoint deadline) {
   Outcome outcome{std::move(result.command), state_.executed.size()};
   skip_begin_after_failure(outcome);
   state_.deferred_settings = {};
@@ -525,6 +527,29 @@ void Transaction::resolve_local_run(LocalRunResult result) {
     context_.portals.retain_results();  // A savepoint may keep the portals open.
     throw;
   }
+  if (!context_.pipeline.is_empty()) return send_streamed_reply(deadline);
+  retain_portal_results();
+  return {};
+}
+
+Task<> Transaction::send_streamed_reply(TimePoint deadline) {
+  try {
+    co_await context_.pipeline.send_streamed_reply(context_.client.make_interrupt(deadline));
+  } catch (const SqlException&) {
+    context_.portals.retain_results();
+    throw;
+  }
+  retain_portal_results();
+}
+
+Task<> Transaction::finish_streaming_work() {
+  if (has_deferred_work()) co_return co_await finish_deferred_work();
+  co_await context_.pipeline.wait_until_empty();
+  context_.pipeline.resolve_open_reply({}, Index{});
+  if (!context_.pipeline.is_empty()) co_await send_streamed_reply(context_.make_deadline());
+}
+
+void Transaction::retain_portal_results() {
   if (!state_.is_commit_requested && !context_.portals.retain_results()) {
     throw SqlException(Error{sqlstate::kBusy, "suspended portals hold their whole share of memory_limit",
                              "retry_after_ms=1000"});
@@ -555,7 +580,7 @@ Task<> Transaction::flush_single_request() {
     result = {std::move(written.result), written.commit_index};
     if (!result.command.error || result.command.error->sqlstate != sqlstate::kSerializationFailure) break;
   }
-  resolve_local_run(std::move(result));
+  co_await resolve_local_run(std::move(result));
 }
 
 node::WriteRequest Transaction::take_write_request() {

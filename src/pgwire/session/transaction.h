@@ -64,6 +64,8 @@ class Transaction {
 
   // Finishes the deferred work and renders the open reply.
   Task<> finish_deferred_work();
+  // The same for a reply that continues a stream.
+  Task<> finish_streaming_work();
   // The same for a Flush that the client waits for.
   Task<> handle_flush();
   // Call after finish_deferred_work has failed a commit, and before record_error.
@@ -154,7 +156,10 @@ class Transaction {
   Task<> commit_sequence_updates(LocalRunResult& result);
   Task<> confirm_first_attempt(LocalRunResult& result);
   Task<> look_up_request_id(bool is_linearizable);
-  void resolve_local_run(LocalRunResult result);
+  // Sends the rows of streams within `deadline`.
+  Task<> resolve_local_run(LocalRunResult result, TimePoint deadline = TimePoint::max());
+  Task<> send_streamed_reply(TimePoint deadline);
+  void retain_portal_results();
   void skip_begin_after_failure(const Outcome& outcome);
   bool is_single_request() const;
   Task<> flush_single_request();

@@ -384,7 +384,7 @@ Task<> Transaction::acquire_locks_for_command() {
   LocalRunResult result = co_await run_locally(std::move(run), Index{});
   if (result.command.error && ends_lock_run(*result.command.error)) {
     state_.deferred.clear();
-    co_return resolve_local_run(std::move(result));  // Throws the error.
+    co_return co_await resolve_local_run(std::move(result));  // Throws the error.
   }
   for (const LockingStatement& entry : locking) {
     sql::Statement& statement = state_.deferred[entry.index];
@@ -406,7 +406,7 @@ Task<> Transaction::confirm_transaction_locks() {
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
   }
-  resolve_local_run(std::move(result));
+  co_await resolve_local_run(std::move(result));
 }
 
 }  // namespace quorate::pgwire

@@ -48,4 +48,7 @@ class ScanDetector {
   std::array<Scan, 4> scans_{};
 };
 
+// Exchanges `detector` with the one that sees the calling thread's reads, for a scan that changes threads.
+void swap_scan_detector(ScanDetector& detector);
+
 }  // namespace quorate::storage
