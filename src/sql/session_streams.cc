@@ -38,17 +38,18 @@ void Session::close_query() noexcept {
 
 void Session::detach_query(storage::PageTransaction& pages, Environment& environment,
                            SuspendedTransactionPointer& suspended) {
-  suspended.reset(new SuspendedTransaction{.state = context_,
+  suspended.reset(new SuspendedTransaction{.state = std::exchange<TransactionState>(context_, {}),
                                            .retry_guard = retry_guard_.get_state(),
                                            .has_begun_block = has_begun_local_block_,
                                            .last_insert_rowid = sqlite3_last_insert_rowid(context_.connection.get_handle()),
                                            .savepoints = savepoints_});
   pages_ = &pages;
   context_.connection.replace_pages(pages);
-  context_.inputs = query_->inputs;
+  context_.user = suspended->state.user;
+  context_.role = suspended->state.role;
+  context_.inputs = std::move(query_->inputs);
   context_.inputs.set_environment(environment);
   context_.records.reset(&environment);
-  query_->record_read_count = context_.records.get_read_count();
   context_.is_read_only = true;
 }
 
@@ -79,7 +80,7 @@ bool Session::resume_query(std::vector<Value>& values) {
   query_->working_bytes = std::max<int64_t>(MemoryBudget::get_used_bytes(), 0);
   if (query_->digest) {
     query_->digest->add_batch(values, !has_more_rows);
-    if (context_.records.get_read_count() != query_->record_read_count) query_->digest->record_side_effect();
+    if (context_.records.get_read_count() != 0) query_->digest->record_side_effect();
   }
   return has_more_rows;
 }

@@ -151,9 +151,10 @@ bool Inputs::try_begin_stream(size_t batch_bytes) {
 Inputs Inputs::fork_statement() {
   get_statement_time_us();
   if (recording_) fill_random_bytes({});
-  Inputs fork = *this;
-  fork.recording_ = nullptr;
-  fork.transaction_generator_.reset();
+  Inputs fork;
+  fork.time_us_ = time_us_;
+  fork.statement_time_us_ = statement_time_us_;
+  fork.statement_generator_ = std::exchange(statement_generator_, std::nullopt);
   return fork;
 }
 

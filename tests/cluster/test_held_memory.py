@@ -52,7 +52,8 @@ def select_mebibytes(count):
 
 
 def test_suspended_portals_leave_the_working_memory(cluster, client):
-    client.run_simple_query(["BEGIN"])
+    """After a write, a query computes its whole result."""
+    client.run_simple_query(["BEGIN", "CREATE TABLE written (a INT)"])
     for portal_name in (b"first", b"second"):
         assert list_reply_types(fetch_rows(client, portal_name, 1, select_mebibytes(12))) == ["D", "Z"]
     assert cluster.nodes[0].query(f"SELECT length(printf('%.*c', {12 << 20}, 'x'))") == [(12 << 20,)]
@@ -60,6 +61,21 @@ def test_suspended_portals_leave_the_working_memory(cluster, client):
     assert fetch_rows(client, b"first", 0) == [("C", b"SELECT 0\0"), ("Z", b"T")]
     assert list_reply_types(fetch_rows(client, b"third", 1, select_mebibytes(12))) == ["D", "Z"]
     assert "53000" in list_reply_types(fetch_rows(client, b"fourth", 1, select_mebibytes(12)))
+
+
+def test_idle_block_gives_up_streams_that_others_need(cluster, client):
+    client.run_simple_query(["SET idle_in_transaction_session_timeout = 0", "BEGIN"])
+    for index in range(8):
+        assert list_reply_types(fetch_rows(client, b"%d" % index, 1, select_mebibytes(1000))) == ["D", "Z"]
+
+    def try_cursors():
+        with contextlib.suppress(psycopg.errors.InsufficientResources), cluster.nodes[0].connect() as connection:
+            return [connection.execute(f"DECLARE c{index} CURSOR WITH HOLD FOR {select_mebibytes(1000)}")
+                    for index in range(4)]
+
+    assert not try_cursors()
+    wait_until(try_cursors, "the idle block has released its streams")
+    assert list_reply_types(client.messages) == ["53000"]
 
 
 def test_idle_block_gives_up_pages_that_others_need(cluster, client):

@@ -44,7 +44,12 @@ def read_many_integers(connection):
 
 def read_endless_result(connection):
     with pytest.raises(psycopg.errors.ProgramLimitExceeded):
-        connection.execute(make_series(2**62))
+        connection.execute(f"DELETE FROM numbers WHERE number < 0; {make_series(2**62)}")
+
+
+def read_result_larger_than_memory(connection):
+    with connection.cursor().copy(f"COPY ({select_mebibytes(LIMIT_MIB // 2)}) TO STDOUT") as copy:
+        assert sum(1 for _ in copy) == LIMIT_MIB // 2
 
 
 def sort_rows(connection):
@@ -87,7 +92,7 @@ def copy_rows(connection):
             copy.write(os.urandom(MIB // 32).hex() + "\n")
 
 
-REQUESTS = [read_large_blobs, read_many_integers, read_endless_result, sort_rows, write_many_pages,
+REQUESTS = [read_large_blobs, read_many_integers, read_endless_result, read_result_larger_than_memory, sort_rows, write_many_pages,
             write_many_pages_in_block, write_with_large_result, write_large_parameter, write_many_literals,
             read_with_many_tokens, copy_rows]
 

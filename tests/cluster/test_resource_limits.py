@@ -1,7 +1,6 @@
 """A runaway statement, a huge result, a slow reader and a client that reads nothing each meet a limit."""
 
 import contextlib
-import itertools
 import select
 from concurrent.futures import ThreadPoolExecutor
 
@@ -30,11 +29,12 @@ def insert_mebibytes(count):
 
 def test_huge_result_and_working_memory_are_refused(node):
     large_strings = ", ".join(f"hex(zeroblob({20 * MIB + index} + i))" for index in range(16))
+    node.query("CREATE TABLE blobs (contents BLOB)")
     with node.connect() as connection:
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="result exceeds the limit of 64 MiB"):
-            connection.execute(select_mebibytes(2 ** 62))
+            connection.execute(f"DELETE FROM blobs; {select_mebibytes(2 ** 62)}")
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="128 MiB of working memory"):
-            connection.execute(ENDLESS_SERIES)
+            connection.execute(f"DELETE FROM blobs; {ENDLESS_SERIES}")
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
             connection.execute(f"SELECT length(max({large_strings})) FROM ({make_series(1)})")
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
@@ -47,7 +47,7 @@ def test_small_node_refuses_what_it_has_no_memory_for(start_cluster):
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="memory_limit / 32"):
             connection.execute("SELECT length(%b)", (bytes(9 * MIB),))
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="reply size.*memory_limit / 8"):
-            connection.execute(select_mebibytes(20))
+            connection.execute(f"SELECT zeroblob({20 * MIB})")
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="167772 tokens"):
             connection.execute(f"SELECT 1 IN ({'1,' * 100_000} 1)")
         assert connection.execute("SELECT length(%b)", (bytes(7 * MIB),)).fetchall() == [(7 * MIB,)]
@@ -72,11 +72,11 @@ def test_temporary_files_are_limited(start_cluster):
     query = f"SELECT count(*) FROM (SELECT DISTINCT printf('%0100000d', i) FROM ({make_series(5000)}))"
     options = "-c statement_timeout=4min"  # The default time limit must not come first on a slow machine.
     with node.connect(autocommit=False, options=options) as block, node.connect(options=options) as single:
-        statements = [query, f"INSERT INTO totals {query}"]
-        for connection, statement in itertools.product([single, block], statements):
+        for connection in (single, block):
             with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="temporary files.*256 MiB"):
-                connection.execute(statement)
-            connection.rollback()
+                connection.execute(f"INSERT INTO totals {query}")
+                connection.commit()
+        assert single.execute(query).fetchall() == [(5000,)]  # A read has the disk quota instead.
     assert node.query("SELECT count(*) FROM totals") == [(0,)]
     assert node.get_metric("quorate_pool_bytes") == 0
 
@@ -95,14 +95,21 @@ def test_changed_pages_of_all_transactions_share_one_limit(node):
     assert node.query("SELECT count(*) FROM blobs") == [(71,)]
 
 
-def test_runaway_statement_ends_at_the_default_time_limit(node):
+def test_default_time_limit_ends_runaway_writes_and_no_read(node):
     """Takes 30 s, because no setting shortens the default."""
     node.query("CREATE TABLE totals (total INTEGER)")
     query = f"SELECT count(*) FROM ({ENDLESS_SERIES})"
-    with ThreadPoolExecutor() as executor:
-        for future in [executor.submit(node.query, prefix + query) for prefix in ("", "INSERT INTO totals ")]:
+    with ThreadPoolExecutor() as executor, node.connect() as reader, node.connect(autocommit=False) as block:
+        read = executor.submit(reader.execute, query)
+        wait_until(lambda: node.query("SELECT 1 FROM pg_stat_activity WHERE query = %s", query), "the read runs")
+        block.execute("DELETE FROM totals")
+        for write in [executor.submit(node.query, f"INSERT INTO totals {query}"),
+                      executor.submit(block.execute, query)]:
             with expect_sqlstate("54000"):
-                future.result()
+                write.result()
+        reader.cancel()
+        with expect_sqlstate("57014"):
+            read.result()
 
 
 def test_slow_reader_is_paused_and_then_gets_every_reply(node):
@@ -126,7 +133,7 @@ def test_client_that_reads_nothing_is_disconnected(node):
 
 def test_clients_that_read_nothing_hold_bounded_memory(node):
     with contextlib.ExitStack() as stack:
-        for _ in range(12):
+        for _ in range(48):
             connection = node.connect()
             stack.callback(connection.close)
             send_commands(connection, [select_mebibytes(30)])

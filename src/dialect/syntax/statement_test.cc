@@ -64,7 +64,7 @@ TEST(StatementTest, RefusesWithSqlstate) {
       {"CREATE TEMP TABLE t (a)", "0A000"},
       {"COPY t FROM 'file'", "0A000"},
       {"COPY (SELECT enqueue('p')) TO STDOUT", "0A000"},
-      {"COPY t TO STDOUT (FORMAT binary)", "0A000"},
+      {"COPY t TO STDOUT (FORMAT binary, HEADER)", "0A000"},
       {"CREATE PROCEDURE p() AS $$ COMMIT $$", "0A000"},
       {"CREATE PROCEDURE p(a INTEGER) AS $$ SELECT :b $$", "42P02"},
       {"SELECT $65536", "42P02"},

@@ -28,6 +28,7 @@ class QueryStream final : public sql::ResultStream, private sql::Environment {
   // Adjusts the lease to the query and its last batch. Throws 53000 if the pool lacks the memory.
   void update_lease(std::span<const sql::Value> batch);
   bool read_batch(std::vector<sql::Value>& values, const Interrupt& interrupt) override;
+  bool has_lease_contended_since(TimePoint start) const override { return lease_->is_contended_since(start); }
 
  private:
   void close_query();

@@ -61,11 +61,14 @@ bool PortalTable::retain_results() {
 
 bool PortalTable::has_lease_contended_since(TimePoint start) const {
   const auto is_contended = [&](const std::shared_ptr<Portal>& portal) {
-    return portal && portal->result && portal->result->lease.value &&
-           portal->result->lease.value->is_contended_since(start);
+    if (!portal || !portal->result) return false;
+    const sql::StatementResult& result = *portal->result;
+    return result.stream.value ? result.stream.value->has_lease_contended_since(start)
+                               : result.lease.value && result.lease.value->is_contended_since(start);
   };
   return is_contended(unnamed_portal_) ||
-         std::ranges::any_of(named_portals_, [&](const auto& entry) { return is_contended(entry.second); });
+         std::ranges::any_of(named_portals_, [&](const auto& entry) { return is_contended(entry.second); }) ||
+         std::ranges::any_of(cursors_, [&](const auto& entry) { return is_contended(entry.second.portal); });
 }
 
 }  // namespace quorate::pgwire
