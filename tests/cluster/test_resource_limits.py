@@ -46,8 +46,10 @@ def test_small_node_refuses_what_it_has_no_memory_for(start_cluster):
     with node.connect() as connection:
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="memory_limit / 32"):
             connection.execute("SELECT length(%b)", (bytes(9 * MIB),))
+        connection.execute("BEGIN; CREATE TABLE written (a INT)")
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="reply size.*memory_limit / 8"):
-            connection.execute(f"SELECT zeroblob({20 * MIB})")
+            connection.execute(select_mebibytes(20))
+        connection.rollback()
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="167772 tokens"):
             connection.execute(f"SELECT 1 IN ({'1,' * 100_000} 1)")
         assert connection.execute("SELECT length(%b)", (bytes(7 * MIB),)).fetchall() == [(7 * MIB,)]

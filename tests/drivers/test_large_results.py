@@ -15,7 +15,7 @@ from support.waiting import wait_until
 
 ROW_COUNT = 30_000
 ROWS = f"SELECT g, repeat('x', g % 50) FROM generate_series(1, {ROW_COUNT}) g"
-ENDLESS_ROWS = "SELECT g FROM generate_series(1, 1000000000000000) g"
+ENDLESS_ROWS = "SELECT g, repeat('x', 10000) FROM generate_series(1, 1000000000000000) g"
 FAILING_ROWS = "SELECT 1 / (50000 - g) FROM generate_series(1, 60000) g"
 TYPED_ROWS = """SELECT g, g::bigint << 33, g * 0.25, g / 4::float8, g % 2 = 0, nullif(repeat('é"\t', g % 4), ''),
     decode(md5(g::text), 'hex'), DATE '2020-01-01' + g, TIMESTAMPTZ '2020-01-01 00:00Z' + g * INTERVAL '1 s',
@@ -32,9 +32,9 @@ def node(cluster):
 @pytest.fixture
 def numbers(connection, unique_name):
     """The name of a table (id, value) with ROW_COUNT rows."""
-    connection.execute(f"CREATE TABLE {unique_name} (id INTEGER PRIMARY KEY, value INTEGER)")
-    connection.execute(f"INSERT INTO {unique_name} SELECT g, 0 FROM generate_series(1, {ROW_COUNT}) g")
-    return unique_name
+    connection.execute(f"CREATE TABLE {unique_name}_n (id INTEGER PRIMARY KEY, value INTEGER)")
+    connection.execute(f"INSERT INTO {unique_name}_n SELECT g, 0 FROM generate_series(1, {ROW_COUNT}) g")
+    return f"{unique_name}_n"
 
 
 def run_statements(connection_string, statements):
@@ -173,7 +173,7 @@ def test_timeout_and_cancellation_stop_an_endless_result(node, autocommit):
     for is_cancelled in (True, False):
         with node.connect(autocommit, options=f"-c statement_timeout={0 if is_cancelled else 300}") as connection:
             with expect_sqlstate("57014"), connection.cursor().copy(f"COPY ({ENDLESS_ROWS}) TO STDOUT") as copy:
-                assert copy.read() == b"1\n"
+                assert bytes(copy.read()).startswith(b"1\t")
                 if is_cancelled:
                     connection.cancel()
                 while copy.read():
