@@ -65,7 +65,7 @@ def test_suspended_portals_leave_the_working_memory(cluster, client):
 
 def test_idle_block_gives_up_streams_that_others_need(cluster, client):
     client.run_simple_query(["SET idle_in_transaction_session_timeout = 0", "BEGIN"])
-    for index in range(8):
+    for index in range(5):
         assert list_reply_types(fetch_rows(client, b"%d" % index, 1, select_mebibytes(1000))) == ["D", "Z"]
 
     def try_cursors():

@@ -54,11 +54,12 @@ class Client:
         """Returns the rows, tags, errors and status, up to ReadyForQuery or `completion_count` statements."""
         self.socket.sendall(packet)
         replies = []
+        tag_count = 0
         for message_type, body in self.messages:
             is_error = len(message_type) > 1
             if is_error or message_type in "DCZ":
                 replies.append((message_type, b"" if is_error else body))
-            tag_count = sum(reply_type == "C" for reply_type, _ in replies)
+            tag_count += message_type == "C"
             if message_type == "Z" or tag_count == completion_count or (is_error and completion_count):
                 return replies
         raise ConnectionError(f"the server closed the connection after {replies}")
