@@ -46,7 +46,8 @@ struct Expectation {
   bool is_pure_read = false;
   // Unless it is 0, the result had a stream, and `result_digest` covers this many batches.
   uint64_t streamed_batch_count = 0;
-  Unencoded<std::shared_ptr<const StreamDigest>> stream_digest;  // On the client's node, it has their newest values.
+  Unencoded<std::shared_ptr<const StreamDigest>>
+      stream_digest;  // On the client's node, it has their newest values.
 };
 
 struct SessionSetting {

@@ -12,8 +12,8 @@ class ResultStream {
  public:
   virtual ~ResultStream() = default;
 
-  // Replaces `values` with the next batch, which may be empty. Returns false if no rows follow that. Blocks, so
-  // it runs only in a reader task. Throws SqlException, and then does so in every later call.
+  // Replaces `values` with the next batch, which may be empty. Returns false if no rows follow that. Blocks,
+  // so it runs only in a reader task. Throws SqlException, and then does so in every later call.
   virtual bool read_batch(std::vector<Value>& values, const Interrupt& interrupt) = 0;
   // Whether it holds memory that another query has been refused after `start`.
   virtual bool has_lease_contended_since(TimePoint /*start*/) const { return false; }

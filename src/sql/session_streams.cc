@@ -9,16 +9,16 @@ namespace quorate::sql {
 // A stream has no overlay, so it can start only from a transaction that has none.
 void Session::allow_query_suspension() {
   close_query();
-  context_.may_suspend_query = context_.write_check_count == 0 && context_.inputs.find_lock_probe() == nullptr;
+  context_.may_suspend_query =
+      context_.write_check_count == 0 && context_.inputs.find_lock_probe() == nullptr;
 }
 
 StatementResult Session::run_plan(std::shared_ptr<StatementPlan> plan, const Statement& statement) {
   const absl::Cleanup end_permission = [&] { context_.may_suspend_query = false; };
   StatementResult result = runner_.run_statement(*plan, statement);
   if (context_.suspended_query == nullptr) return result;
-  query_ = std::make_unique<SuspendedQuery>(SuspendedQuery{.plan = std::move(plan),
-                                                           .time_zone = statement.time_zone,
-                                                           .settings = statement.settings});
+  query_ = std::make_unique<SuspendedQuery>(SuspendedQuery{
+      .plan = std::move(plan), .time_zone = statement.time_zone, .settings = statement.settings});
   if (context_.inputs.is_replaying()) return result;
   query_->inputs = context_.inputs.fork_statement();
   MemoryBudget::set_result_bytes(0);
@@ -38,11 +38,12 @@ void Session::close_query() noexcept {
 
 void Session::detach_query(storage::PageTransaction& pages, Environment& environment,
                            SuspendedTransactionPointer& suspended) {
-  suspended.reset(new SuspendedTransaction{.state = std::exchange<TransactionState>(context_, {}),
-                                           .retry_guard = retry_guard_.get_state(),
-                                           .has_begun_block = has_begun_local_block_,
-                                           .last_insert_rowid = sqlite3_last_insert_rowid(context_.connection.get_handle()),
-                                           .savepoints = savepoints_});
+  suspended.reset(new SuspendedTransaction{
+      .state = std::exchange<TransactionState>(context_, {}),
+      .retry_guard = retry_guard_.get_state(),
+      .has_begun_block = has_begun_local_block_,
+      .last_insert_rowid = sqlite3_last_insert_rowid(context_.connection.get_handle()),
+      .savepoints = savepoints_});
   pages_ = &pages;
   context_.connection.replace_pages(pages);
   context_.user = suspended->state.user;

@@ -62,8 +62,8 @@ class Environment {
 
   // Whether the execution is a read or a block on its client's node.
   virtual bool is_local() const { return false; }
-  // Called when a local query's rows fill a batch of `batch_bytes`. If it returns true, the query is suspended:
-  // see Executor::detach_query.
+  // Called when a local query's rows fill a batch of `batch_bytes`. If it returns true, the query is
+  // suspended: see Executor::detach_query.
   virtual bool try_begin_stream(size_t /*batch_bytes*/) { return false; }
 
   // Called every few thousand virtual machine steps. Throws SqlException to stop the execution.

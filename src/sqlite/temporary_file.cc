@@ -65,7 +65,9 @@ constexpr sqlite3_io_methods kMethods = {
 }  // namespace
 
 TemporaryFileBudget::TemporaryFileBudget(TemporaryFileLimit limit)
-    : limit_(limit), max_bytes_(limit == TemporaryFileLimit::kCommand ? process_limit_bytes.load() : SIZE_MAX), lease_(get_pool(), max_bytes_) {
+    : limit_(limit),
+      max_bytes_(limit == TemporaryFileLimit::kCommand ? process_limit_bytes.load() : SIZE_MAX),
+      lease_(get_pool(), max_bytes_) {
   thread_budget = this;
 }
 

@@ -430,7 +430,8 @@ std::string_view get_statement_body(std::string_view text, const ParsedStatement
 
 std::string format_command_tag(std::string_view verb, uint64_t row_count) {
   if (verb == "INSERT") return fmt::format("INSERT 0 {}", row_count);
-  const bool has_count = verb == "SELECT" || verb == "UPDATE" || verb == "DELETE" || verb == "COPY" || verb == "FETCH" || verb == "MOVE";
+  const bool has_count = verb == "SELECT" || verb == "UPDATE" || verb == "DELETE" || verb == "COPY" ||
+                         verb == "FETCH" || verb == "MOVE";
   return has_count ? fmt::format("{} {}", verb, row_count) : std::string(verb);
 }
 

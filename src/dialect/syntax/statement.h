@@ -124,8 +124,8 @@ enum class CursorScrolling : uint8_t { kDefault, kScroll, kNoScroll };
 
 struct CursorDetails {
   std::string name;
-  std::string query;             // A kRead.
-  bool is_held = false;          // WITH HOLD.
+  std::string query;     // A kRead.
+  bool is_held = false;  // WITH HOLD.
   CursorScrolling scrolling = CursorScrolling::kDefault;
 };
 

@@ -121,7 +121,10 @@ void check_forced_columns(const CopyOptions& options, std::span<const Column> co
 
 CopyReader::CopyReader(std::string_view data, CopyOptions options, std::vector<Column> columns,
                        size_t max_row_bytes)
-    : all_data_(data), max_row_bytes_(max_row_bytes), options_(std::move(options)), columns_(std::move(columns)) {
+    : all_data_(data),
+      max_row_bytes_(max_row_bytes),
+      options_(std::move(options)),
+      columns_(std::move(columns)) {
   if (!options_.is_binary.value && all_data_.starts_with(kByteOrderMark))
     all_data_.remove_prefix(kByteOrderMark.size());
 }

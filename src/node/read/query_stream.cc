@@ -53,8 +53,9 @@ void QueryStream::close_query() {
 }
 
 void QueryStream::update_lease(std::span<const sql::Value> batch) {
-  const size_t byte_count = executor_->find_query_bytes().value_or(0) +
-                            count_stream_bytes(sql::estimate_batch_bytes(sql::count_content_bytes(batch), batch.size()));
+  const size_t byte_count =
+      executor_->find_query_bytes().value_or(0) +
+      count_stream_bytes(sql::estimate_batch_bytes(sql::count_content_bytes(batch), batch.size()));
   if (!lease_->try_grow(byte_count)) throw make_pool_exhausted_error();
   if (lease_->get_bytes() > 2 * byte_count) lease_->shrink(byte_count);
 }
@@ -95,7 +96,8 @@ void QueryStream::check_interrupt() {
   if (has_permit_ || now - started_at_ < kSlowDuration) return;
   has_permit_ = host_.slow_permits.try_acquire();
   if (!has_permit_ && now - started_at_ > kPermitTimeout) {
-    throw SqlException(Error{sqlstate::kBusy, "this node runs its limit of slow cursors and statements in blocks",
+    throw SqlException(Error{sqlstate::kBusy,
+                             "this node runs its limit of slow cursors and statements in blocks",
                              "retry_after_ms=1000"});
   }
 }

@@ -7,8 +7,8 @@
 
 namespace quorate::node {
 
-// A suspended query, with the SQLite connection on which it began and a share of its transaction's snapshot. It
-// holds a thread only during read_batch, and does not depend on what becomes of that transaction.
+// A suspended query, with the SQLite connection on which it began and a share of its transaction's snapshot.
+// It holds a thread only during read_batch, and does not depend on what becomes of that transaction.
 class QueryStream final : public sql::ResultStream, private sql::Environment {
  public:
   struct Host {

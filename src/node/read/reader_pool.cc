@@ -339,7 +339,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   absl::flat_hash_map<std::string, int64_t> snapshot_counters_;  // By sequence.
   sql::LockProbe* lock_probe_ = nullptr;
   std::unique_ptr<sql::ClusterActivity> activity_;  // Of the running statement.
-  std::unique_ptr<MemoryLease> stream_lease_;  // Likewise.
+  std::unique_ptr<MemoryLease> stream_lease_;       // Likewise.
   Interrupt interrupt_;
   Index key_index_;
   const TimePoint opened_at_ = Clock::now();

@@ -24,7 +24,8 @@ void count_error(const std::string& sqlstate) {
   counter->Increment();
 }
 
-void append_copy_response(std::string& output, char type, size_t column_count, const sql::CopyOptions& options) {
+void append_copy_response(std::string& output, char type, size_t column_count,
+                          const sql::CopyOptions& options) {
   const char format = options.is_binary.value ? 1 : 0;
   MessageWriter message(output, type);
   message.add_byte(format).add_int16(column_count);
@@ -133,8 +134,9 @@ void append_copy_start(std::string& output, std::span<const sql::Column> columns
 }
 
 // Drivers expect the header of the binary format in the message of the first row, or else of the trailer.
-void append_copy_data(std::string& output, std::span<const sql::Value> row, std::span<const sql::Column> columns,
-                      const sql::CopyOptions& options, bool is_first_row) {
+void append_copy_data(std::string& output, std::span<const sql::Value> row,
+                      std::span<const sql::Column> columns, const sql::CopyOptions& options,
+                      bool is_first_row) {
   MessageWriter message(output, 'd');
   if (is_first_row && options.is_binary.value) sql::append_copy_header(output, columns, options);
   sql::append_copy_row(output, row, columns, options);

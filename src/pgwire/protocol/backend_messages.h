@@ -58,8 +58,9 @@ void append_copy_in_response(std::string& output, size_t column_count, const sql
 // The messages of a COPY TO, up to its CopyDone.
 void append_copy_start(std::string& output, std::span<const sql::Column> columns,
                        const sql::CopyOptions& options);
-void append_copy_data(std::string& output, std::span<const sql::Value> row, std::span<const sql::Column> columns,
-                      const sql::CopyOptions& options, bool is_first_row);
+void append_copy_data(std::string& output, std::span<const sql::Value> row,
+                      std::span<const sql::Column> columns, const sql::CopyOptions& options,
+                      bool is_first_row);
 void append_copy_end(std::string& output, const sql::CopyOptions& options, bool has_rows);
 
 }  // namespace quorate::pgwire

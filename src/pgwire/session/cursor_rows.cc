@@ -63,8 +63,8 @@ void CursorRows::load_toward(int64_t number, const Interrupt& interrupt) {
     return;
   }
   check_can_scroll();
-  const StoredBatch& batch =
-      std::ranges::upper_bound(stored_batches_, std::max<int64_t>(number, 1), {}, &StoredBatch::first_row)[-1];
+  const StoredBatch& batch = std::ranges::upper_bound(stored_batches_, std::max<int64_t>(number, 1), {},
+                                                      &StoredBatch::first_row)[-1];
   std::string bytes(batch.size, '\0');
   file_->read_at(batch.offset, bytes);
   get_values() = decode<std::vector<sql::Value>>(bytes);

@@ -247,7 +247,8 @@ Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& state
   const node::Interrupt interrupt = context_.client.make_interrupt(TimePoint::max());
   if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
   const size_t column_count = co_await statements_.count_copy_columns(statement);
-  append_copy_in_response(context_.get_output(), column_count, std::get<sql::CopyDetails>(statement.parsed.details).options);
+  append_copy_in_response(context_.get_output(), column_count,
+                          std::get<sql::CopyDetails>(statement.parsed.details).options);
   is_receiving_copy_data_ = true;
   const absl::Cleanup end_copy = [this] { is_receiving_copy_data_ = false; };
   std::string data;

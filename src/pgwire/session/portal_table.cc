@@ -45,7 +45,8 @@ void PortalTable::add_cursor(const std::string& name, const std::shared_ptr<Port
     throw SqlException(sqlstate::kBusy,
                        "cursors and suspended portals hold their whole share of memory_limit");
   query->bind_number = ++bind_count_;
-  cursors_.emplace(name, Cursor{query, std::make_shared<CursorRows>(query, details.scrolling), details.is_held});
+  cursors_.emplace(name,
+                   Cursor{query, std::make_shared<CursorRows>(query, details.scrolling), details.is_held});
 }
 
 Cursor& PortalTable::get_cursor(std::string_view name) {

@@ -33,7 +33,8 @@ class PortalTable {
   // Throws unless a cursor of that name can be added.
   void check_cursor_name(const std::string& name) const;
   // Moves the cursor's rows to the pool of portals.
-  void add_cursor(const std::string& name, const std::shared_ptr<Portal>& query, const sql::CursorDetails& details);
+  void add_cursor(const std::string& name, const std::shared_ptr<Portal>& query,
+                  const sql::CursorDetails& details);
   Cursor* find_cursor(std::string_view name) {
     const auto entry = cursors_.find(name);
     return entry != cursors_.end() ? &entry->second : nullptr;

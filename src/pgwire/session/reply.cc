@@ -145,7 +145,8 @@ bool render_rows(Portal& portal, size_t max_row_count, std::string& output, Memo
   } else if (first_row == 0) {
     append_command_complete(output, result.tag);
   } else {
-    append_command_complete(output, sql::format_command_tag(portal.statement->parsed.verb, end_row - first_row));
+    append_command_complete(output,
+                            sql::format_command_tag(portal.statement->parsed.verb, end_row - first_row));
   }
   return true;
 }

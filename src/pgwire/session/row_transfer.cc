@@ -19,7 +19,8 @@ bool append_rows(RowTransfer& transfer, const Interrupt& interrupt, std::string&
     const auto rest = std::span(result.values).subspan(portal.sent_row_count * column_count);
     if (rest.empty() && !result.stream.value) {
       if (copy != nullptr) append_copy_end(output, copy->options, transfer.row_count != 0);
-      append_command_complete(output, sql::format_command_tag(portal.statement->parsed.verb, transfer.row_count));
+      append_command_complete(output,
+                              sql::format_command_tag(portal.statement->parsed.verb, transfer.row_count));
       result = {sql::format_command_tag(portal.statement->parsed.verb, 0), std::move(result.columns)};
       portal.sent_row_count = 0;
       return true;
@@ -38,7 +39,8 @@ bool append_rows(RowTransfer& transfer, const Interrupt& interrupt, std::string&
     const size_t row_start = output.size();
     try {
       if (copy != nullptr) {
-        append_copy_data(output, rest.first(column_count), result.columns, copy->options, transfer.row_count == 0);
+        append_copy_data(output, rest.first(column_count), result.columns, copy->options,
+                         transfer.row_count == 0);
       } else {
         append_data_row(output, rest.first(column_count), result.columns, portal.result_formats);
       }
