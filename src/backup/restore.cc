@@ -3,8 +3,8 @@
 #include <xxhash.h>
 
 #include "backup/archive_segment.h"
+#include "backup/backup_chain.h"
 #include "backup/files.h"
-#include "backup/manifest.h"
 #include "backup/progress.h"
 #include "node/data_directory.h"
 #include "node/format_versions.h"
@@ -127,14 +127,15 @@ Batch make_founding_batch(LogPosition position, const consensus::MembershipRecor
 }
 
 // Returns a replica in `directory` that has executed the archive, if there is one.
-std::unique_ptr<node::OfflineReplica> open_restored_replica(const Manifest& manifest,
+std::unique_ptr<node::OfflineReplica> open_restored_replica(const BackupChain& chain,
                                                             const RestoreOptions& options,
                                                             const std::filesystem::path& directory) {
+  const Manifest& manifest = chain.get_manifest();
   // Neither a backup of 279b3df nor its archive shows whether 2843095 ran in between without a command. The
   // cluster then has other stored forms, which only the digests of later commands reveal.
   for (bool is_second_attempt = false;; std::filesystem::remove_all(directory)) {
-    report_step("copying {} MiB at index {}", manifest.get_total_bytes() / kMiB, manifest.position.index);
-    check_backup_files(options.backup_directory, manifest, directory);
+    report_step("copying {} MiB at index {}", chain.get_total_bytes() / kMiB, manifest.position.index);
+    chain.write_state(directory);
     auto replica = std::make_unique<node::OfflineReplica>(directory, make_replay_reporter());
     const bool is_untyped_backup = replica->has_untyped_state();
     if (is_second_attempt) replica->assume_intermediate_release();
@@ -149,11 +150,11 @@ std::unique_ptr<node::OfflineReplica> open_restored_replica(const Manifest& mani
   }
 }
 
-Index restore_state(const Manifest& manifest, const consensus::Membership& membership,
+Index restore_state(const BackupChain& chain, const consensus::Membership& membership,
                     const RestoreOptions& options, const node::DataDirectory& directory) {
-  const auto replica = open_restored_replica(manifest, options, directory.get_restoring_path());
+  const auto replica = open_restored_replica(chain, options, directory.get_restoring_path());
   const LogPosition position = replica->get_position();
-  const std::string description = encode(manifest) + encode(position) + encode(membership);
+  const std::string description = encode(chain.get_manifest()) + encode(position) + encode(membership);
   const consensus::ClusterId cluster_id =
       consensus::make_restored_id(XXH3_64bits(description.data(), description.size()));
   replica->replay_batch(make_founding_batch(position, {cluster_id, membership}));
@@ -170,12 +171,12 @@ Index restore_node(const ClusterConfig& config, const RestoreOptions& options) {
   const consensus::Membership membership = consensus::make_membership(config.nodes);
   if (const auto error = consensus::find_membership_error(membership, config.allow_single_site))
     throw ConfigError(*error);
-  const Manifest manifest = read_manifest(options.backup_directory);
-  check_targets(manifest, options);
+  const BackupChain chain(options.backup_directory, options.base_directories);
+  check_targets(chain.get_manifest(), options);
 
   OutputDirectory output(options.data_directory);
   const node::DataDirectory directory(get_posix_file_system(), output.get_path(), config.name, node_name);
-  const Index index = restore_state(manifest, membership, options, directory);
+  const Index index = restore_state(chain, membership, options, directory);
   directory.complete_restore();
   output.keep_contents();
   return index;

@@ -1,7 +1,13 @@
 """`quorate verify`. test_backup.py runs it under load."""
 
+import contextlib
+import itertools
+import random
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from support.database_file import replace_stored_text
@@ -79,3 +85,85 @@ def test_difference_names_the_node_and_the_table(deployment, tmp_path, original,
     output = deployment.run_command("verify", expected_exit_code=1)
     assert re.search(expected_pattern, output)
     assert len(re.findall("^node ", output, re.MULTILINE)) == 1
+
+
+def restart_with_other_text(deployment, node, original, replacement):
+    deployment.stop_node(node)
+    replace_stored_text(node, original, replacement)
+    deployment.start_node(node)
+    wait_until(node.is_healthy, "the node is back")
+
+
+def wait_for_original_note(node):
+    def has_original_note():
+        with contextlib.suppress(psycopg.OperationalError):
+            return node.query("SELECT * FROM notes") == [("note-one",)]
+
+    wait_until(has_original_note, f"{node.name} has repaired the row")
+    assert "as a delta" in node.read_log()
+
+
+@pytest.mark.parametrize("flags", [["--in-place"], []])
+def test_node_that_verify_finds_different_repairs_itself(deployment, flags):
+    deployment.set_keys(verify_interval="1000d")
+    node = deployment.nodes[1]
+    restart_with_other_text(deployment, node, "note-one", "note-two")
+    output = deployment.run_command("verify", *flags, expected_exit_code=1)
+    assert re.findall("(?m)^node (\\w+) differs", output) == ["b1"]
+    wait_for_original_note(node)
+    wait_until(node.is_healthy, "the node is back")
+    output = deployment.run_command("verify", "--in-place")
+    assert re.search(r"44 +request IDs", output) and "a1, b1, c1 have identical pages" in output
+
+
+@pytest.mark.parametrize("node_index", [0, 1])
+def test_row_that_was_altered_under_a_valid_checksum_is_repaired_unaided(deployment, node_index):
+    deployment.set_keys(verify_interval="2s", preferred_master_site="a")
+    deployment.restart_nodes_in_turn()
+    node = deployment.nodes[node_index]
+    restart_with_other_text(deployment, node, "note-one", "note-two")
+    wait_for_original_note(node)
+    assert sum("received a snapshot" in other.read_log() for other in deployment.nodes) == 1
+
+
+def test_nodes_without_a_majority_report_their_difference_and_keep_their_pages(deploy):
+    deployment = deploy("a1", "b1")
+    deployment.set_keys(verify_interval="1s")
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE notes AS SELECT 'note' || '-one' AS text")
+    deployment.nodes[1].query("SELECT * FROM notes")
+    restart_with_other_text(deployment, deployment.nodes[1], "note-one", "note-two")
+    for node, text in zip(deployment.nodes, ("note-one", "note-two")):
+        wait_until(lambda: "no version has a majority" in node.read_log(), "the difference is reported")
+        assert node.query("SELECT * FROM notes") == [(text,)]
+
+
+def test_passes_under_writes_that_free_and_reuse_pages_find_no_difference(deployment):
+    deployment.set_keys(verify_interval="1s")
+    deployment.restart_nodes_in_turn()
+    is_finished = threading.Event()
+
+    def send_writes(node):
+        generator = random.Random(node.name)
+        node.query(f"CREATE TABLE {node.name} (id SERIAL PRIMARY KEY, contents BYTEA)")
+        with node.connect() as client:
+            for number in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count()):
+                client.execute(f"INSERT INTO {node.name} (contents) "
+                               f"VALUES (randomblob({generator.randrange(30_000)})) "
+                               f"WITH (request_id = '{node.name}-{number}')")
+                if number % 50 == 49:
+                    client.execute(f"DELETE FROM {node.name} WHERE id % 7 != 0 OR id < {number - 500}")
+
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(send_writes, node) for node in deployment.nodes]
+        try:
+            for number in range(4):
+                assert "3 nodes have the same" in deployment.run_command("verify", "--in-place")
+                deployment.run_command("verify")  # Its copies need checkpoints.
+                wait_until(lambda: all(node.get_metric("quorate_verify_passes_total") > number
+                                       for node in deployment.nodes), "each node has ended a further pass")
+        finally:
+            is_finished.set()
+    for writer in writers:
+        writer.result()
+    assert [node.get_metric("quorate_damaged_reads_total") for node in deployment.nodes] == [0, 0, 0]

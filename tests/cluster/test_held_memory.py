@@ -69,8 +69,8 @@ def test_idle_block_gives_up_streams_that_others_need(cluster, client):
         assert list_reply_types(fetch_rows(client, b"%d" % index, 1, select_mebibytes(1000))) == ["D", "Z"]
 
     def try_cursors():
-        with contextlib.suppress(psycopg.errors.InsufficientResources), cluster.nodes[0].connect() as connection:
-            return [connection.execute(f"DECLARE c{index} CURSOR WITH HOLD FOR {select_mebibytes(1000)}")
+        with contextlib.suppress(psycopg.errors.InsufficientResources), cluster.nodes[0].connect() as other:
+            return [other.execute(f"DECLARE c{index} CURSOR WITH HOLD FOR {select_mebibytes(1000)}")
                     for index in range(4)]
 
     assert not try_cursors()

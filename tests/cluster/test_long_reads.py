@@ -16,7 +16,7 @@ FILLER_BYTES = 900
 
 
 def start_node(deploy, row_count, **keys):
-    """Returns the deployment of a node whose table `accounts` has row_count rows with a total balance of 0."""
+    """Returns one node, whose table `accounts` has row_count rows with a total balance of 0."""
     deployment = deploy()
     deployment.set_keys(memory_limit=f"{LIMIT_MIB}MiB", **keys)
     deployment.start_nodes()
@@ -38,8 +38,8 @@ def run_transfers(node, row_count):
         with node.connect() as connection:
             while not is_stopping.is_set():
                 ids = generator.sample(range(1, row_count + 1), 200)
-                connection.execute("UPDATE accounts SET balance = balance + CASE WHEN id = ANY(%s) THEN 1 ELSE -1"
-                                   " END WHERE id = ANY(%s)", (ids[:100], ids))
+                connection.execute("UPDATE accounts SET balance = balance + CASE WHEN id = ANY(%s) THEN 1"
+                                   " ELSE -1 END WHERE id = ANY(%s)", (ids[:100], ids))
                 connection.execute(f"""CREATE TABLE IF NOT EXISTS moved AS TABLE accounts LIMIT 0;
                     INSERT INTO moved SELECT * FROM accounts WHERE id BETWEEN {ids[0]} AND {ids[0] + 40};
                     DELETE FROM accounts WHERE id IN (SELECT id FROM moved);

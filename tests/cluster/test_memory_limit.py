@@ -92,7 +92,8 @@ def copy_rows(connection):
             copy.write(os.urandom(MIB // 32).hex() + "\n")
 
 
-REQUESTS = [read_large_blobs, read_many_integers, read_endless_result, read_result_larger_than_memory, sort_rows, write_many_pages,
+REQUESTS = [read_large_blobs, read_many_integers, read_endless_result,
+            read_result_larger_than_memory, sort_rows, write_many_pages,
             write_many_pages_in_block, write_with_large_result, write_large_parameter, write_many_literals,
             read_with_many_tokens, copy_rows]
 

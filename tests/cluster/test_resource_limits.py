@@ -103,7 +103,7 @@ def test_default_time_limit_ends_runaway_writes_and_no_read(node):
     query = f"SELECT count(*) FROM ({ENDLESS_SERIES})"
     with ThreadPoolExecutor() as executor, node.connect() as reader, node.connect(autocommit=False) as block:
         read = executor.submit(reader.execute, query)
-        wait_until(lambda: node.query("SELECT 1 FROM pg_stat_activity WHERE query = %s", query), "the read runs")
+        wait_until(lambda: node.query("SELECT 1 FROM pg_stat_activity WHERE query = %s", query), "it runs")
         block.execute("DELETE FROM totals")
         for write in [executor.submit(node.query, f"INSERT INTO totals {query}"),
                       executor.submit(block.execute, query)]:

@@ -17,9 +17,10 @@ ROW_COUNT = 30_000
 ROWS = f"SELECT g, repeat('x', g % 50) FROM generate_series(1, {ROW_COUNT}) g"
 ENDLESS_ROWS = "SELECT g, repeat('x', 10000) FROM generate_series(1, 1000000000000000) g"
 FAILING_ROWS = "SELECT 1 / (50000 - g) FROM generate_series(1, 60000) g"
-TYPED_ROWS = """SELECT g, g::bigint << 33, g * 0.25, g / 4::float8, g % 2 = 0, nullif(repeat('é"\t', g % 4), ''),
-    decode(md5(g::text), 'hex'), DATE '2020-01-01' + g, TIMESTAMPTZ '2020-01-01 00:00Z' + g * INTERVAL '1 s',
-    md5(g::text)::uuid, ARRAY[g, NULL], jsonb_build_object('a', g) FROM generate_series(1, {}) g"""
+TYPED_ROWS = """SELECT g, g::bigint << 33, g * 0.25, g / 4::float8, g % 2 = 0,
+    nullif(repeat('é"\t', g % 4), ''), decode(md5(g::text), 'hex'), DATE '2020-01-01' + g,
+    TIMESTAMPTZ '2020-01-01 00:00Z' + g * INTERVAL '1 s', md5(g::text)::uuid, ARRAY[g, NULL],
+    jsonb_build_object('a', g) FROM generate_series(1, {}) g"""
 
 
 @pytest.fixture
@@ -96,7 +97,8 @@ def test_queries_and_portals_get_the_same_messages(postgres_database, node):
                 client.run_simple_query(["SHOW application_name"]),
                 client.send_packet(make_portal(b"", ROWS) + make_execute(b"", 7000) * 2 + SYNC),
                 client.run_simple_query(["BEGIN"]),
-                client.send_packet(make_portal(b"a", ROWS) + make_portal(b"b", ROWS) + make_execute(b"a", 1) + SYNC),
+                client.send_packet(make_portal(b"a", ROWS) + make_portal(b"b", ROWS)
+                                   + make_execute(b"a", 1) + SYNC),
                 *(client.send_packet(make_execute(name, row_count) + SYNC)
                   for row_count in (2, 7001, 9000, 0, 0) for name in (b"a", b"b")),
             ]
@@ -106,14 +108,15 @@ def test_queries_and_portals_get_the_same_messages(postgres_database, node):
 
 @pytest.mark.parametrize("row_count", [0, 3, 5000])
 @pytest.mark.parametrize("copy_format", ["text", "csv", "binary"])
-def test_copy_gives_the_same_data_and_reads_it_back(postgres_database, node, unique_name, copy_format, row_count):
+def test_copy_writes_and_reads_the_same_data(postgres_database, node, unique_name, copy_format, row_count):
     def export_rows(connection, source):
         with connection.cursor().copy(f"COPY {source} TO STDOUT (FORMAT {copy_format})") as copy:
             return [bytes(block) for block in copy]
 
     query = TYPED_ROWS.format(row_count)
-    with psycopg.connect(postgres_database, options="-c TimeZone=UTC") as postgres, node.connect() as connection:
+    with psycopg.connect(postgres_database, options="-c TimeZone=UTC") as postgres:
         expected_blocks = export_rows(postgres, f"({query})")
+    with node.connect() as connection:
         assert export_rows(connection, f"({query})") == expected_blocks
         connection.execute(f"CREATE TABLE {unique_name} (a INT, b BIGINT, c NUMERIC(12, 2), d FLOAT8, e BOOL,"
                            "f TEXT, g BYTEA, h DATE, i TIMESTAMPTZ, j UUID, k INT[], l JSONB)")
@@ -135,7 +138,8 @@ def test_asyncpg_copies_records(node, table):
 
 def test_cursor_without_scroll_stops_storing_rows(node):
     with node.connect(autocommit=False) as connection:
-        connection.execute("DECLARE c CURSOR FOR SELECT g, repeat('x', 100000) FROM generate_series(1, 2000) g")
+        connection.execute("DECLARE c CURSOR FOR SELECT g, repeat('x', 100000)"
+                           " FROM generate_series(1, 2000) g")
         connection.execute("MOVE 500 c")
         assert connection.execute("FETCH ABSOLUTE 2 c").fetchone()[0] == 2
         connection.execute("MOVE 1000 c")
@@ -157,7 +161,7 @@ def test_cursor_does_not_see_the_writes_of_its_block(node, numbers):
 
 @pytest.mark.parametrize("fetched_count, changed_id, sqlstate", [
     (20_000, 19_000, "40001"), (100, ROW_COUNT, None), (ROW_COUNT + 1, ROW_COUNT + 1, "40001")])
-def test_commit_checks_the_rows_that_the_client_has_read(node, numbers, table, fetched_count, changed_id, sqlstate):
+def test_commit_checks_the_fetched_rows(node, numbers, table, fetched_count, changed_id, sqlstate):
     with node.connect(autocommit=False) as connection:
         connection.execute(f"DECLARE c CURSOR FOR SELECT * FROM {numbers}")
         connection.execute(f"FETCH {fetched_count} c")
@@ -171,8 +175,9 @@ def test_commit_checks_the_rows_that_the_client_has_read(node, numbers, table, f
 @pytest.mark.parametrize("autocommit", [True, False])
 def test_timeout_and_cancellation_stop_an_endless_result(node, autocommit):
     for is_cancelled in (True, False):
-        with node.connect(autocommit, options=f"-c statement_timeout={0 if is_cancelled else 300}") as connection:
-            with expect_sqlstate("57014"), connection.cursor().copy(f"COPY ({ENDLESS_ROWS}) TO STDOUT") as copy:
+        options = f"-c statement_timeout={0 if is_cancelled else 300}"
+        with node.connect(autocommit, options=options) as connection, connection.cursor() as cursor:
+            with expect_sqlstate("57014"), cursor.copy(f"COPY ({ENDLESS_ROWS}) TO STDOUT") as copy:
                 assert bytes(copy.read()).startswith(b"1\t")
                 if is_cancelled:
                     connection.cancel()

@@ -44,6 +44,7 @@ struct FileLocation {
 
 // Called with the byte count of each write. It may sleep, or throw to stop the writer.
 using WritePacer = std::function<void(size_t)>;
+using ReadPacer = WritePacer;  // The same for reads. May be null.
 
 // Thread-safe. Reads throw CorruptionError if the file is missing, short or damaged.
 class ImmutableFile {
@@ -57,7 +58,7 @@ class ImmutableFile {
   const std::filesystem::path& get_path() const { return path_; }
   void set_obsolete(bool is_obsolete) { is_obsolete_ = is_obsolete; }
   void check_existence() const;
-  void verify_pages() const;
+  void verify_pages(const ReadPacer& pace = nullptr) const;
   // Creates a hard link with the same name in `directory`.
   void link_into(const std::filesystem::path& directory) const;
 
@@ -78,7 +79,7 @@ class FileReader {
   static constexpr size_t kSequentialPageCount = 64;
 
   // Each read from disk takes up to `buffer_page_count` pages.
-  FileReader(const ImmutableFile& file, size_t buffer_page_count);
+  FileReader(const ImmutableFile& file, size_t buffer_page_count, ReadPacer pace = nullptr);
 
   // The result is valid until the next call.
   FilePayload read_page(uint64_t page_index);
@@ -88,6 +89,7 @@ class FileReader {
  private:
   const ImmutableFile& source_;
   const std::unique_ptr<File> file_;
+  const ReadPacer pace_;
   AlignedBuffer buffer_;
   uint64_t first_page_index_ = 0;  // Of those in `buffer_`.
   size_t page_count_ = 0;
