@@ -1,9 +1,10 @@
 # Commands' results depend on ICU's Unicode data and on RE2. Both are linked statically, so that one program
 # gives the same results on every host.
 find_library(ICU_COMMON_ARCHIVE libicuuc.a REQUIRED)
+find_library(ICU_I18N_ARCHIVE libicui18n.a REQUIRED)
 find_library(ICU_DATA_ARCHIVE libicudata.a REQUIRED)
 add_library(icuuc INTERFACE)
-target_link_libraries(icuuc INTERFACE ${ICU_COMMON_ARCHIVE} ${ICU_DATA_ARCHIVE} ${CMAKE_DL_LIBS})
+target_link_libraries(icuuc INTERFACE ${ICU_I18N_ARCHIVE} ${ICU_COMMON_ARCHIVE} ${ICU_DATA_ARCHIVE} ${CMAKE_DL_LIBS})
 
 find_library(RE2_ARCHIVE libre2.a REQUIRED)
 add_library(re2 INTERFACE)

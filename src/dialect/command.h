@@ -52,6 +52,7 @@ struct SessionSetting {
 
 // Properties of the session that Statement::settings carries beside the real settings.
 inline constexpr const char* kDatabaseSetting = "quorate.database";
+inline constexpr const char* kTemporarySchemaSetting = "quorate.temporary_schema";
 inline constexpr const char* kProcessIdSetting = "quorate.backend_pid";
 
 struct Statement {

@@ -23,7 +23,7 @@ using Privileges = uint32_t;
 
 // A statement names `relation`. What its views, triggers and foreign keys use needs no privilege.
 struct RelationAccess {
-  std::string relation;  // The stored name.
+  std::string relation;  // The stored name. With kExecute, it is a function's.
   Privilege privilege;
 };
 

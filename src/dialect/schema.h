@@ -7,6 +7,7 @@
 
 #include "dialect/catalog/catalog_entry.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/types/value_type.h"
 
 namespace quorate::sql {
 
@@ -22,7 +23,7 @@ struct TableColumn {
   std::string rowid_table;       // The table's name, if the column is an alias of its rowid.
   std::string sql_name;          // Of a column named true or false: SQLite's name, with a suffix in a view.
   bool is_assigned_key = false;  // A rowid alias that an INSERT may omit.
-  bool has_c_collation = false;  // It is declared with COLLATE "C".
+  TextCollation collation = TextCollation::kDefault;
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
 };

@@ -168,11 +168,13 @@ std::vector<Column> ProcedurePlan::describe_result(TransactionContext& context) 
   return compile_statement(context, statements_.size() - 1).get_translation().columns;
 }
 
-PlanCache::PlanCache() : statements_(kStatementCapacity), procedures_(kProcedureCapacity) {}
+PlanCache::PlanCache(Schema& schema) : qualifier_(schema), statements_(kStatementCapacity), procedures_(kProcedureCapacity) {}
 
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,
                                                              const std::vector<Type>& declared_types) {
   if (auto plan = find_statement_plan(text, declared_types)) return plan;
+  if (const TextWithPath parts = split_search_path(text); parts.text.size() != text.size())
+    return get_statement_plan(qualifier_.qualify_names(parts), declared_types);
   trim_plans();
   auto plan = std::make_shared<StatementPlan>(text, declared_types, &templates_, &byte_count_);
   if (should_cache(*plan)) statements_.insert_entry(plan);
@@ -218,6 +220,7 @@ size_t PlanCache::get_share_bytes() {
 }
 
 void PlanCache::clear() {
+  qualifier_.clear();
   statements_.clear();
   templates_.clear();
   procedures_.clear();

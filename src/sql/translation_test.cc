@@ -51,7 +51,7 @@ class TranslationTest : public testing::Test {
 };
 
 TEST_F(TranslationTest, RefusesColumnTypesThatWouldGetNumericAffinity) {
-  for (const char* type : {"TIMETZ", "TIME WITH TIME ZONE", "BIT(4)", "INET", "REGCLASS"})
+  for (const char* type : {"TIMETZ", "TIME WITH TIME ZONE", "BIT(4)", "REGCLASS"})
     EXPECT_EQ(run(fmt::format("CREATE TABLE t (a {})", type)), "0A000") << type;
   expect_results({{"CREATE TABLE t (a STRING)", "42704"}, {"CREATE TABLE t (a ANY)", "42704"}});
   expect_results({{"CREATE TABLE t (a ANY) STRICT", "CREATE TABLE"},

@@ -8,6 +8,7 @@
 #include "sqlite/memory_budget.h"
 #include "sqlite/row_function_binding.h"
 #include "sqlite/sqlite_value.h"
+#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -107,6 +108,29 @@ const char* find_for_declared_types(const char* child_type, const char* parent_t
   return kFind(parse_declared_type(child_type), parse_declared_type(parent_type));
 }
 
+// Without a comparator, it compares bytes.
+int compare_in_locale(void* comparator, int left_size, const void* left, int right_size, const void* right) {
+  const std::string_view left_text(static_cast<const char*>(left), left_size);
+  const std::string_view right_text(static_cast<const char*>(right), right_size);
+  return comparator != nullptr ? static_cast<const LocaleComparator*>(comparator)->compare_texts(left_text, right_text)
+                               : left_text.compare(right_text);
+}
+
+// SQLite calls it for a collation that the connection lacks.
+void add_locale_collation(void* exception, sqlite3* handle, int /*encoding*/, const char* name) {
+  try {
+    const LocaleCode code = parse_locale_code(name, kLocaleOrderPrefix);
+    if (code == 0 && parse_locale_code(name, kLocaleMarkerPrefix) == 0) return;
+    auto comparator = code != 0 ? std::make_unique<LocaleComparator>(code) : nullptr;
+    if (sqlite3_create_collation_v2(handle, name, SQLITE_UTF8, comparator.get(), compare_in_locale,
+                                    [](void* owned) { delete static_cast<LocaleComparator*>(owned); }) != SQLITE_OK)
+      throw std::bad_alloc();
+    std::ignore = comparator.release();
+  } catch (...) {
+    keep_current_exception(*static_cast<std::exception_ptr*>(exception));
+  }
+}
+
 }  // namespace
 
 int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
@@ -125,6 +149,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
         finish_aggregate, read_aggregate, step_aggregate<&Aggregate::remove_row>, delete_binding);
     if (code != SQLITE_OK) return code;
   }
+  sqlite3_collation_needed(handle, exception, add_locale_collation);
   for (const Collation& collation : get_collations()) {
     const int code = sqlite3_create_collation(handle, collation.name, SQLITE_UTF8,
                                               const_cast<Collation*>(&collation), compare_texts);

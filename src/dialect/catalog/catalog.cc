@@ -214,6 +214,11 @@ const CatalogEnum* Catalog::find_enum(int64_t oid) const {
   return found != enums_.end() ? &*found : nullptr;
 }
 
+QualifiedName Catalog::split_name(const std::string& stored_name) const {
+  const auto [schema, name] = split_once(stored_name, '.');
+  return !name.empty() && find_by_name(schemas_, schema) != nullptr ? QualifiedName{std::string(schema), std::string(name)} : QualifiedName{.name = stored_name};
+}
+
 std::string Catalog::get_user_name(int64_t oid) const {
   const auto user = std::ranges::find(users_, oid, &CatalogEntry::oid);
   return user != users_.end() ? user->name : "";
@@ -245,7 +250,7 @@ std::vector<CatalogColumn> describe_columns(Schema& schema, const std::string& n
     }
     columns.push_back({.type = type,
                        .is_not_null = column.is_not_null,
-                       .has_c_collation = column.has_c_collation,
+                       .collation = column.collation,
                        .name = column.name});
   }
   return columns;

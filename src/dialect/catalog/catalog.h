@@ -15,7 +15,7 @@ struct CatalogColumn {
   CatalogEntry entry;
   DeclaredType type;
   bool is_not_null = false;
-  bool has_c_collation = false;
+  TextCollation collation = TextCollation::kDefault;
   std::string default_text;  // Or the generation expression.
   char generated = '\0';     // 's' if it is stored, or 'v'.
   char identity = '\0';      // 'a' for ALWAYS, or 'd'.
@@ -97,6 +97,8 @@ class Catalog {
 
   // Empty if there is no such user.
   std::string get_user_name(int64_t oid) const;
+  QualifiedName split_name(const std::string& stored_name) const;
+  int64_t get_schema_oid(const QualifiedName& name) const;
   // `user` is one of get_users.
   static Role get_role(const CatalogEntry& user) { return static_cast<Role>(user.number); }
 
@@ -111,7 +113,6 @@ class Catalog {
                  IndexDefinition definition);
   void add_sequence(Schema& schema, const CatalogEntry& entry, CatalogRelation* table);
   void bind_foreign_key(CatalogConstraint& key);
-  int64_t get_schema_oid(const QualifiedName& name) const;
 
   std::vector<CatalogEntry> entries_;  // By OID.
   std::vector<CatalogEntry> schemas_;

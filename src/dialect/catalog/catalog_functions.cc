@@ -14,6 +14,8 @@
 #include "dialect/signatures/signature.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/types/conversion.h"
+#include "dialect/syntax/search_path.h"
+#include "dialect/catalog/sql_function.h"
 
 namespace quorate::sql {
 namespace {
@@ -90,7 +92,39 @@ Value get_trigger_definition(Context context, Arguments arguments) {
       ->text;
 }
 
+// Gives each type the name that the catalog shows.
+void normalize_types(Context context, SqlFunction& function) {
+  const auto normalize_type = [&](std::string& sql) {
+    for (const Type kind : {kRegType, kRegClass}) {
+      // The names in a function are in `public`, whatever the search path.
+      const std::optional<int64_t> oid = sql.empty() ? std::nullopt : find_object_oid({context.catalog}, kind, sql);
+      if (oid) return void(sql = format_object_name(context, kind, *oid));
+    }
+  };
+  normalize_type(function.result_sql);
+  for (auto* list : {&function.parameters, &function.result_columns}) {
+    for (FunctionParameter& parameter : *list) normalize_type(parameter.type_sql);
+  }
+}
+
+std::optional<SqlFunction> find_function(Context context, Value& oid) {
+  const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(oid));
+  return entry != nullptr && entry->kind == ObjectKind::kFunction ? std::optional(parse_sql_function(*entry)) : std::nullopt;
+}
+
+Value get_function_result(Context context, Arguments arguments) {
+  std::optional<SqlFunction> function = find_function(context, arguments[0]);
+  if (!function) return {};
+  normalize_types(context, *function);
+  return format_result_type(*function);
+}
+
+template <bool has_defaults>
 Value get_procedure_arguments(Context context, Arguments arguments) {
+  if (std::optional<SqlFunction> function = find_function(context, arguments[0])) {
+    normalize_types(context, *function);
+    return format_parameters(function->parameters, has_defaults);
+  }
   for (const auto& [entry, details] : context.catalog.get_procedures()) {
     if (entry.oid != get_integer_argument(arguments[0])) continue;
     std::vector<std::string> parameters;
@@ -124,12 +158,10 @@ Value check_visibility(Context context, Arguments arguments) {
   const int64_t oid = get_integer_argument(arguments[0]);
   if (oid < kFirstUserOid) return int64_t{1};
   const CatalogRelation* relation = context.catalog.find_relation(oid);
-  const CatalogEnum* type = context.catalog.find_enum(oid);
-  if (relation == nullptr && context.catalog.find_entry(oid) == nullptr) return {};
-  const int64_t schema_oid = relation != nullptr ? relation->schema_oid
-                             : type != nullptr   ? type->schema_oid
-                                                 : kPublicSchemaOid;
-  return int64_t{schema_oid == kPublicSchemaOid && !context.qualifies_public()};
+  if (relation != nullptr) return int64_t{context.find_visible_relation(relation->name.name) == relation};
+  const CatalogEntry* entry = context.catalog.find_entry(oid % kEnumArrayOffset);
+  if (entry == nullptr) return {};
+  return int64_t{std::ranges::count(context.list_search_schemas(), context.catalog.split_name(entry->name).schema) != 0};
 }
 
 Value get_user_name(Context context, Arguments arguments) {
@@ -156,9 +188,29 @@ Value convert_oid_to_name(Context context, Arguments arguments) {
 
 Value list_current_schemas(Context context, Arguments arguments) {
   std::vector<Value> names;
-  if (get_flag(arguments, 0)) names.emplace_back("pg_catalog");
-  if (!context.qualifies_public()) names.emplace_back("public");
+  for (const std::string& name : context.list_search_schemas()) {
+    if (get_flag(arguments, 0) || !is_temporary_name(name)) names.emplace_back(name);
+  }
+  const bool has_temporary = !names.empty() && is_temporary_name(std::get<std::string>(names.front()));
+  if (get_flag(arguments, 0)) names.emplace(names.begin() + (has_temporary ? 1 : 0), "pg_catalog");
   return format_array(names, kText);
+}
+
+Value get_current_schema(Context context, Arguments /*arguments*/) {
+  const std::vector<std::string> names = context.list_search_schemas();
+  const auto name = std::ranges::find_if_not(names, is_temporary_name);
+  return name != names.end() ? Value(*name) : Value();
+}
+
+Value get_temporary_schema_oid(Context context, Arguments /*arguments*/) {
+  const std::vector<std::string> names = context.list_search_schemas();
+  return !names.empty() && is_temporary_name(names.front()) ? find_by_name(context.catalog.get_schemas(), names.front())->oid : 0;
+}
+
+Value check_other_temporary_schema(Context context, Arguments arguments) {
+  const CatalogEntry* schema = context.catalog.find_entry(get_integer_argument(arguments[0]));
+  return int64_t{schema != nullptr && schema->kind == ObjectKind::kSchema && is_temporary_name(schema->name) &&
+                 get_temporary_schema_oid(context, {}) != Value(schema->oid)};
 }
 
 const CatalogEntry& get_user(Context context, const Value& name_or_oid) {
@@ -251,8 +303,8 @@ const std::vector<CatalogFunction>& get_functions() {
       {"pg_get_indexdef", {{kOid}, {kOid, kInt8, kBoolean}}, kText, get_index_definition},
       {"pg_get_viewdef", {{kOid}, {kOid, kBoolean}, {kText}, {kText, kBoolean}}, kText, get_view_definition},
       {"pg_get_triggerdef", {{kOid}, {kOid, kBoolean}}, kText, get_trigger_definition},
-      {"pg_get_function_arguments", {{kOid}}, kText, get_procedure_arguments},
-      {"pg_get_function_identity_arguments", {{kOid}}, kText, get_procedure_arguments},
+      {"pg_get_function_arguments", {{kOid}}, kText, get_procedure_arguments<true>},
+      {"pg_get_function_identity_arguments", {{kOid}}, kText, get_procedure_arguments<false>},
       {"obj_description", {{kOid}, {kOid, kText}}, kText, get_object_comment},
       {"col_description", {{kOid, kInt4}}, kText, get_column_comment},
       {"pg_table_is_visible", {{kOid}}, kBoolean, check_visibility},
@@ -267,6 +319,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"quorate_name_to_oid", {{kText, kOid}}, kOid, convert_name_to_oid},
       {"quorate_oid_to_name", {{kOid, kOid}}, kText, convert_oid_to_name},
       {"current_schemas", {{kBoolean}}, kTextArray, list_current_schemas},
+      {"current_schema", {{}}, kText, get_current_schema},
       {"current_setting", {{kText}, {kText, kBoolean}}, kText, get_setting},
       {"current_database",
        {{}},
@@ -298,12 +351,12 @@ const std::vector<CatalogFunction>& get_functions() {
       {"pg_has_role", kObjectAndPrivilege, kBoolean, check_membership},
       {"pg_encoding_to_char", {{kInt4}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
       {"pg_is_in_recovery", {{}}, kBoolean, return_false},
-      {"pg_is_other_temp_schema", {{kOid}}, kBoolean, return_false},
-      {"pg_my_temp_schema", {{}}, kOid, return_false},
+      {"pg_is_other_temp_schema", {{kOid}}, kBoolean, check_other_temporary_schema},
+      {"pg_my_temp_schema", {{}}, kOid, get_temporary_schema_oid},
       {"pg_relation_is_publishable", {{kRegClass}}, kBoolean, return_false},
       {"pg_partition_ancestors", {{kRegClass}}, kRegClass, return_null},
       {"pg_get_partkeydef", {{kOid}}, kText, return_null},
-      {"pg_get_function_result", {{kOid}}, kText, return_null},
+      {"pg_get_function_result", {{kOid}}, kText, get_function_result},
       {"pg_get_function_sqlbody", {{kOid}}, kText, return_null},
       {"pg_get_ruledef", {{kOid}, {kOid, kBoolean}}, kText, return_null},
       {"pg_get_statisticsobjdef", {{kOid}}, kText, return_null},

@@ -7,6 +7,9 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/network_address.h"
+#include "dialect/functions/locale_collations.h"
+#include "dialect/catalog/sql_function.h"
+#include "dialect/catalog/object_references.h"
 
 namespace quorate::sql {
 namespace {
@@ -82,21 +85,58 @@ void add_enum_labels(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
-void add_collations(const CatalogContext& /*context*/, SystemRows& rows) {
-  for (const auto& [oid, name] :
-       {std::pair(kDefaultCollationOid, "default"), std::pair(kCCollationOid, "C")}) {
+// Of the locales, only those that a column has.
+void add_collations(const CatalogContext& context, SystemRows& rows) {
+  std::map<int64_t, std::string> names = {{kDefaultCollationOid, "default"}, {kCCollationOid, "C"}};
+  for (const CatalogRelation& relation : context.catalog.get_relations()) {
+    for (const CatalogColumn& column : relation.columns) {
+      if (const LocaleCode code = get_locale_code(column.collation)) names[get_collation_oid(column)] = format_collation_name(code);
+    }
+  }
+  for (const auto& [oid, name] : names) {
     rows.add_row({{"oid", oid},
                   {"collname", name},
                   {"collnamespace", kCatalogSchemaOid},
                   {"collowner", kAdminOid},
-                  {"collprovider", oid == kCCollationOid ? 'c' : 'd'},
+                  {"collprovider", oid == kCCollationOid ? 'c' : oid == kDefaultCollationOid ? 'd' : 'i'},
                   {"collisdeterministic", true},
                   {"collencoding", -1}});
   }
 }
 
+void add_functions(const CatalogContext& context, SystemRows& rows) {
+  const auto get_oid = [&](const std::string& type_sql) {
+    constexpr auto kRecordOid = static_cast<int64_t>(Type::kRecord);
+    return type_sql.empty() ? kRecordOid : find_object_oid({context.catalog}, Type::kRegType, type_sql).value_or(kRecordOid);
+  };
+  for (const CatalogEntry& entry : context.catalog.list_entries(ObjectKind::kFunction)) {
+    const SqlFunction function = parse_sql_function(entry);
+    const QualifiedName name = context.catalog.split_name(entry.name);
+    std::vector<int64_t> types;
+    std::ranges::transform(function.parameters, std::back_inserter(types), get_oid, &FunctionParameter::type_sql);
+    rows.add_row({{"oid", entry.oid},
+                  {"proname", name.name},
+                  {"pronamespace", context.catalog.get_schema_oid(name)},
+                  {"proowner", get_owner_oid(entry)},
+                  {"proacl", format_object_acl(entry, context.catalog.get_users())},
+                  {"prolang", kSqlLanguageOid},
+                  {"procost", Value(100.0)},
+                  {"prorows", Value(function.returns_set ? 1000.0 : 0.0)},
+                  {"prokind", 'f'},
+                  {"proisstrict", function.is_strict},
+                  {"proretset", function.returns_set},
+                  {"provolatile", function.volatility},
+                  {"proparallel", 'u'},
+                  {"pronargs", types.size()},
+                  {"prorettype", get_oid(function.result_sql)},
+                  {"proargtypes", format_integer_array(types)},
+                  {"prosrc", function.body}});
+  }
+}
+
 void add_procedures(const CatalogContext& context, SystemRows& rows) {
   constexpr int64_t kVoidOid = 2278;
+  add_functions(context, rows);
   for (const auto& [entry, details] : context.catalog.get_procedures()) {
     std::vector<int64_t> types;
     std::vector<Value> names;
@@ -224,7 +264,7 @@ void add_tablespaces(const CatalogContext& /*context*/, SystemRows& rows) {
 
 void add_settings(const CatalogContext& context, SystemRows& rows) {
   for (const auto& [name, value] : context.settings) {
-    if (name != kDatabaseSetting)
+    if (name != kDatabaseSetting && name != kTemporarySchemaSetting)
       rows.add_row({{"name", name}, {"setting", value}, {"vartype", "string"}, {"sourceline", Value()}});
   }
 }

@@ -9,6 +9,7 @@
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
+#include "dialect/resolve/scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -132,11 +133,15 @@ std::string format_sequence_default(const QualifiedName& sequence, bool qualifie
 std::string qualify_default(const Catalog& catalog, const std::string& text) {
   const TokenCursor cursor(text);
   std::vector<TextEdit> edits;
-  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+  const std::vector<CatalogEntry> functions = catalog.list_entries(ObjectKind::kFunction);
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
     if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is("nextval")) {
       if (const CatalogRelation* sequence = catalog.find_relation(parse_relation_name(unquote_token(token))))
         edits.push_back({{index, index + 1}, quote_literal(sequence->name.format_text(true))});
+    } else if (token.is_identifier() && cursor.get_token(index + 1).is("(") && !cursor.get_token(index - 1).is(".")) {
+      if (find_by_name(functions, unquote_token(token)) != nullptr || token.is_any({"uuid_generate_v4", "uuid_nil", "digest", "hmac", "gen_random_bytes"}))
+        edits.push_back({{index, index + 1}, fmt::format("public.{}", token.text)});
     } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") &&
                !cursor.get_token(index + 1).is(".")) {
       for (const CatalogEnum& type : catalog.get_enums()) {

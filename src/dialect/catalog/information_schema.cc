@@ -6,6 +6,8 @@
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/types/conversion.h"
+#include "dialect/functions/locale_collations.h"
+#include "dialect/syntax/search_path.h"
 
 namespace quorate::sql {
 namespace {
@@ -14,6 +16,10 @@ using enum ObjectKind;
 
 const char* format_flag(bool flag) {
   return flag ? "YES" : "NO";
+}
+
+bool is_of_other_session(const CatalogContext& context, const CatalogRelation& relation) {
+  return is_temporary_name(relation.name.schema) && context.find_visible_relation(relation.name.name) != &relation;
 }
 
 void set_table_name(const CatalogContext& context, const CatalogRelation& table, SystemRows& rows) {
@@ -40,8 +46,9 @@ void add_schemata(const CatalogContext& context, SystemRows& rows) {
 void add_tables(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& table : context.catalog.get_relations()) {
     if (table.entry.kind != kTable && table.entry.kind != kView) continue;
+    if (is_of_other_session(context, table)) continue;
     const bool is_table = table.entry.kind == kTable;
-    rows.add_row({{"table_type", is_table ? "BASE TABLE" : "VIEW"},
+    rows.add_row({{"table_type", is_temporary_name(table.name.schema) ? "LOCAL TEMPORARY" : is_table ? "BASE TABLE" : "VIEW"},
                   {"is_insertable_into", format_flag(is_table)},
                   {"is_typed", "NO"}});
     set_table_name(context, table, rows);
@@ -130,7 +137,7 @@ void set_identity(const CatalogContext& context, const CatalogColumn& column, Sy
 
 void add_columns(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& table : context.catalog.get_relations()) {
-    if (table.entry.kind == kIndex) continue;
+    if (table.entry.kind == kIndex || is_of_other_session(context, table)) continue;
     for (const CatalogColumn& column : table.columns) {
       const bool is_generated = column.generated != '\0';
       rows.add_row({{"column_name", column.name},
@@ -145,8 +152,8 @@ void add_columns(const CatalogContext& context, SystemRows& rows) {
                     {"is_generated", is_generated ? "ALWAYS" : "NEVER"},
                     {"is_updatable", format_flag(table.entry.kind == kTable)}});
       if (column.identity != '\0') set_identity(context, column, rows);
-      if (column.has_c_collation)
-        rows.set_fields({{"collation_schema", "pg_catalog"}, {"collation_name", "C"}});
+      if (const LocaleCode code = get_locale_code(column.collation); column.collation != TextCollation::kDefault)
+        rows.set_fields({{"collation_schema", "pg_catalog"}, {"collation_name", code != 0 ? format_collation_name(code) : "C"}});
       set_table_name(context, table, rows);
       set_column_type(context, column.type, rows);
     }

@@ -28,6 +28,7 @@ NamedOids list_objects(const Catalog& catalog, Type type) {
     functions.push_back({.oid = get_input_function_oid(properties.type),
                          .name = fmt::format("{}in", properties.internal_name)});
   std::ranges::transform(catalog.get_procedures(), std::back_inserter(functions), &CatalogProcedure::entry);
+  std::ranges::copy(catalog.list_entries(ObjectKind::kFunction), std::back_inserter(functions));
   return functions;
 }
 
@@ -73,11 +74,17 @@ std::optional<int64_t> find_object_oid(const CatalogContext& context, Type type,
     cursor.read_token();
   }
   const QualifiedName name = read_qualified_name(cursor);
-  if (type == Type::kRegType) return find_type_oid(context.catalog, name, text);
+  if (type == Type::kRegType) {
+    std::optional<int64_t> oid;
+    for (const std::string& schema : name.schema.empty() ? context.list_search_schemas() : std::vector<std::string>()) {
+      if (!oid && parse_written_type(text).type == Type::kUnknown) oid = find_type_oid(context.catalog, {schema, name.name}, text);
+    }
+    return oid ? oid : find_type_oid(context.catalog, name, text);
+  }
   if (type != Type::kRegProcedure && !cursor.is_at_end())
     throw SqlException(sqlstate::kInvalidName, "invalid name syntax");
   if (type == Type::kRegClass) {
-    if (const CatalogRelation* relation = context.catalog.find_relation(get_stored_name(name)))
+    if (const CatalogRelation* relation = name.schema.empty() ? context.find_visible_relation(name.name) : context.catalog.find_relation(name.get_stored_name()))
       return relation->entry.oid;
     const SystemTable* table = find_system_table(name.schema, name.name);
     return table != nullptr ? std::optional(table->oid) : std::nullopt;
@@ -108,7 +115,7 @@ std::string format_object_name(const CatalogContext& context, Type type, int64_t
   }
   if (type == Type::kRegClass) {
     if (const CatalogRelation* relation = context.catalog.find_relation(oid))
-      return relation->name.format_text(context.qualifies_public());
+      return context.find_visible_relation(relation->name.name) == relation ? format_identifier(relation->name.name) : relation->name.format_text(/*qualifies_public=*/true);
     const std::span<const SystemTable> tables = get_system_tables();
     const auto table = std::ranges::find(tables, oid, &SystemTable::oid);
     return table != tables.end() ? std::string(table->name) : std::to_string(oid);

@@ -9,6 +9,9 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "dialect/syntax/search_path.h"
+#include "dialect/catalog/sql_function.h"
+#include "dialect/catalog/object_references.h"
 
 namespace quorate::sql {
 namespace {
@@ -57,7 +60,7 @@ void add_classes(const CatalogContext& context, SystemRows& rows) {
                   {"relfilenode", kind == kView ? 0 : relation.entry.oid},
                   {"reltuples", Value(-1.0)},
                   {"relhasindex", !relation.indexes.empty()},
-                  {"relpersistence", 'p'},
+                  {"relpersistence", is_temporary_name(relation.name.schema) ? 't' : 'p'},
                   {"relkind", static_cast<char>(kind)},
                   {"relnatts", count_attributes(relation)},
                   {"relchecks", count_constraints(relation, ConstraintKind::kCheck)},
@@ -295,6 +298,12 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
       }
     }
   }
+  for (const CatalogEntry& function : context.catalog.list_entries(kFunction)) {
+    const std::string result = parse_sql_function(function).result_sql;
+    if (result.empty() || parse_written_type(result).type != Type::kUnknown || result.ends_with(']')) continue;
+    if (const std::optional<int64_t> oid = find_object_oid({context.catalog}, Type::kRegClass, result))
+      add_dependency("pg_proc", function.oid, "pg_class", *oid, 0, 'n');
+  }
   for (const CatalogConstraint& constraint : context.catalog.get_constraints()) {
     const int64_t oid = constraint.entry.oid;
     for (const std::string& column : constraint.definition.columns)
@@ -330,6 +339,7 @@ void add_descriptions(const CatalogContext& context, SystemRows& rows) {
     add_comment(constraint.entry, "pg_constraint");
   for (const CatalogEntry& schema : catalog.get_schemas()) add_comment(schema, "pg_namespace");
   for (const CatalogEnum& type : catalog.get_enums()) add_comment(type.entry, "pg_type");
+  for (const CatalogEntry& function : catalog.list_entries(kFunction)) add_comment(function, "pg_proc");
   for (const CatalogProcedure& procedure : catalog.get_procedures()) add_comment(procedure.entry, "pg_proc");
 }
 

@@ -7,6 +7,7 @@
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/types/conversion.h"
+#include "dialect/syntax/search_path.h"
 
 namespace quorate::sql {
 namespace {
@@ -53,6 +54,21 @@ const std::string* CatalogContext::find_setting(std::string_view name) const {
 
 bool CatalogContext::qualifies_public() const {
   return !settings.empty() && find_setting("search_path")->find(kPublicSchema) == std::string::npos;
+}
+
+std::vector<std::string> CatalogContext::list_search_schemas() const {
+  if (settings.empty()) return {std::string(kPublicSchema)};
+  std::vector<std::string> names = parse_search_path(*find_setting("search_path"), user);
+  if (const std::string* name = find_setting(kTemporarySchemaSetting)) names.insert(names.begin(), *name);
+  std::erase_if(names, [&](const std::string& name) { return find_by_name(catalog.get_schemas(), name) == nullptr; });
+  return names;
+}
+
+const CatalogRelation* CatalogContext::find_visible_relation(const std::string& name) const {
+  for (const std::string& schema : list_search_schemas()) {
+    if (const CatalogRelation* relation = catalog.find_relation(QualifiedName{schema, name}.get_stored_name())) return relation;
+  }
+  return nullptr;
 }
 
 std::span<const SystemTable> get_system_tables() {

@@ -25,6 +25,10 @@ struct CatalogContext {
   const std::string& get_database_name() const { return *find_setting(kDatabaseSetting); }
   // Whether the search path lacks `public`.
   bool qualifies_public() const;
+  // The schemas of the search path that exist, behind that of the session's temporary objects if that does.
+  std::vector<std::string> list_search_schemas() const;
+  // Finds a relation as an unqualified name in a statement would.
+  const CatalogRelation* find_visible_relation(const std::string& name) const;
 };
 
 struct SystemTableDeclaration {

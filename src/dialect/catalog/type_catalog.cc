@@ -1,6 +1,7 @@
 #include "dialect/catalog/type_catalog.h"
 
 #include "dialect/types/conversion.h"
+#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -9,6 +10,7 @@ constexpr int32_t kHeaderBytes = 4;  // VARHDRSZ.
 // Each range holds one OID for each built-in type, below kFirstUserOid.
 constexpr int64_t kInputFunctionBase = 5000;
 constexpr int64_t kOperatorClassBase = 10000;
+constexpr int64_t kLocaleCollationBase = int64_t{1} << 29;
 
 Type get_scalar_type(Type type) {
   const Type element = get_element_type(type);
@@ -82,7 +84,8 @@ int64_t get_operator_class_oid(Type type, std::string_view name) {
 
 int64_t get_collation_oid(const CatalogColumn& column) {
   const Type type = get_scalar_type(column.type.type);
-  if (column.has_c_collation) return kCCollationOid;
+  if (column.collation == TextCollation::kImplicitC) return kCCollationOid;
+  if (const LocaleCode code = get_locale_code(column.collation)) return kLocaleCollationBase + code;
   return is_text_type(type) || type == Type::kUnknown ? kDefaultCollationOid : 0;
 }
 

@@ -11,6 +11,8 @@
 #include "dialect/signatures/overloads.h"
 #include "dialect/types/call_argument.h"
 #include "dialect/types/conversion.h"
+#include "dialect/functions/locale_collations.h"
+#include "dialect/lower/function_calls.h"
 
 namespace quorate::sql {
 namespace {
@@ -115,18 +117,18 @@ void add_width_checks(const Expression& call, std::string_view name, const Signa
   }
 }
 
-// Only a collation knows the order of an enum's labels, and these functions compare values themselves.
-void check_enum_order_unused(const Expression& call, const std::string& name, Type array_type,
-                             const TokenCursor& cursor) {
+// Only a collation of SQLite knows the order of an enum or a locale, and these functions compare values themselves.
+void check_collation_unused(const Expression& call, const std::string& name, const Signature& signature, Type array_type,
+                            const TokenCursor& cursor) {
   const Token function{.text = name};
-  if (function.is_any({"greatest", "least"})
-          ? is_enum_type(call.get_type()) || is_enum_array_type(call.get_type())
-          : is_enum_array_type(array_type) &&
-                (name == "?compare"
-                     ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
-                     : function.is_any(
-                           {"array_sort", "width_bucket", "?extremes", "?mode", "?percentile_disc"})))
-    cursor.throw_unsupported(call.token_index, "this use of the order of an enum", "Use CASE or ORDER BY.");
+  const bool has_locale = get_locale_code(derive_collation(call.operands)) != 0;
+  const bool has_enum = is_enum_type(call.get_type()) || is_enum_array_type(call.get_type()) || is_enum_array_type(array_type);
+  const bool compares = name == "?compare" ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
+                                           : function.is_any({"greatest", "least", "array_sort", "width_bucket", "?extremes", "?mode", "?percentile_disc"});
+  if (compares && (has_enum || has_locale))
+    cursor.throw_unsupported(call.token_index, "this use of the order of an enum or a locale", "Use CASE or ORDER BY.");
+  if (has_locale && (!signature.ascii_sql.empty() || signature.has_trait(kPassesCollation)))
+    cursor.throw_unsupported(call.token_index, name + " under the collation of a locale", R"(Add COLLATE "default".)");
 }
 
 // Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
@@ -152,6 +154,8 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   const CallCounts earlier_counts = call_counts_;
   const size_t earlier_set_call_count = scope.progress.set_call_token_indexes.size();
   for (Expression& argument : call.operands) resolve_expression(argument, scope);
+  if (call.kind == ExpressionKind::kFunction && (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty()))
+    lower_function_call(call, context_.schema, cursor_, context_.accesses);
   resolve_aggregate_ordering(call, scope);
   if (name == "grouping" &&
       (scope.block == nullptr || !scope.progress.is_after_grouping() || scope.block->terms.empty()))
@@ -368,7 +372,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
   if (sql == "quorate_numeric_round" && call.operands.size() == 1) sql += "({0}, 0)";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
-  check_enum_order_unused(call, name, array_type, cursor_);
+  check_collation_unused(call, name, signature, array_type, cursor_);
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = call.type.declared == kPaddedCharType && has_strict_typing()
                                        ? &kPaddedCollation

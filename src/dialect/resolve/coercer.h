@@ -144,6 +144,8 @@ bool may_be_inexact_integer(const Expression* operand);
 
 // The collation that an operation on `operands` applies, and that its text result has.
 TextCollation derive_collation(std::span<const Expression> operands);
+// Gives values that are ordered against each other the collation that has precedence among them.
+void share_collation(std::span<Expression* const> values);
 // The value of an integer constant.
 std::optional<int64_t> get_integer_constant(const Expression& expression);
 

@@ -13,7 +13,8 @@ namespace quorate::sql {
 
 void Resolver::translate_definition() {
   check_time_modifiers(cursor_);
-  if (cursor_.accept_sequence({"CREATE", "TABLE"})) {
+  if (cursor_.accept_sequence({"CREATE", "TABLE"}) || cursor_.accept_sequence({"CREATE", "UNLOGGED", "TABLE"})) {
+    rewriter_.erase_range({1, cursor_.get_index() - 1});
     translate_create_table();
   } else if (cursor_.accept_sequence({"ALTER", "TABLE"})) {
     translate_alter_table();

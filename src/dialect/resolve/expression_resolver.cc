@@ -9,6 +9,7 @@
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/lowering.h"
 #include "dialect/types/conversion.h"
+#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -19,8 +20,7 @@ constexpr size_t kPlaceholderNodeCount = 4;
 // Sets the collation of a resolved expression. That of a column or a subquery is implicit.
 void assign_collation(Expression& expression) {
   if (expression.kind == ExpressionKind::kColumn || expression.kind == ExpressionKind::kSubquery) {
-    expression.collation =
-        expression.type.has_c_collation() ? TextCollation::kImplicitC : TextCollation::kDefault;
+    expression.collation = make_implicit(expression.type.collation);
   } else if (expression.kind != ExpressionKind::kCollation &&
              (is_text_type(expression.get_type()) || is_text_type(get_element_type(expression.get_type())))) {
     expression.collation = derive_collation(expression.operands);
@@ -278,6 +278,10 @@ void Resolver::resolve_collation(Expression& expression, const Scope& scope) {
   expression.collation = is_c         ? TextCollation::kExplicitC
                          : is_default ? TextCollation::kExplicitDefault
                                       : operand.collation;
+  if (const LocaleCode code = find_locale_code(unquote_token(cursor_.get_token(expression.range.end - 1)))) {
+    rewriter_.erase_range({operand.range.end, expression.range.end});  // make_comparable applies it.
+    expression.collation = make_collation(code, /*is_explicit=*/true);
+  }
 }
 
 // CAST keeps SQLite's meaning for BLOB, and for SQLite's values with its other type names.

@@ -256,7 +256,7 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
                    .is_stored_form = !column.type.is_exact,
                    .is_not_null = column.is_not_null,
                    .modifier = TypeModifier::extract_from(column.type),
-                   .collation = column.has_c_collation ? TextCollation::kImplicitC : TextCollation::kDefault},
+                   .collation = column.collation},
           .is_hidden = column.is_hidden,
           .is_key = column.is_key,
           .is_generated = column.is_generated};

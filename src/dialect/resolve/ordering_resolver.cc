@@ -189,6 +189,7 @@ void Resolver::resolve_result_ordering(QueryBlock& block, const QueryResult& res
     }
     // The values get the collation. With one on the term, SQLite applies the last block's DISTINCT to all
     // rows.
+    share_collation(result.values[*index]);
     for (Expression* value : result.values[*index]) coercer_.make_comparable(*value);
     refer_to_output(term.expression, outputs, *index);
     order_nulls(term, result.columns[*index].type.is_not_null);

@@ -1,4 +1,5 @@
 // Translates CREATE TABLE and ALTER TABLE.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "base/limits.h"
@@ -16,6 +17,8 @@
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/network_address.h"
+#include "dialect/functions/locale_collations.h"
+#include "dialect/catalog/source_text.h"
 
 namespace quorate::sql {
 namespace {
@@ -183,6 +186,19 @@ void add_key_ranks(const TokenCursor& cursor, Rewriter& rewriter, const TableDef
   }
 }
 
+// Checks and generated columns are translated before the table exists.
+TextCollation get_locale_collation(TokenCursor& cursor, const ColumnDefinition& column) {
+  const absl::Cleanup restore_index = [&, index = cursor.get_index()] { cursor.set_index(index); };
+  cursor.set_index(column.type_range.end);
+  skip_terms_until(cursor, {",", "COLLATE"});
+  if (!cursor.accept_token("COLLATE")) return TextCollation::kDefault;
+  cursor.accept_sequence({"pg_catalog", "."});
+  const LocaleCode code = find_locale_code(cursor.read_name());
+  if (code != 0 && !is_text_type(column.type.type))
+    cursor.throw_unsupported(cursor.get_index() - 1, "the collation of a locale for this type");
+  return code != 0 ? make_collation(code, /*is_explicit=*/false) : TextCollation::kDefault;
+}
+
 // A double holds neither more digits nor each value's own scale.
 bool needs_exact_form(const DeclaredType& type) {
   return type.type == Type::kNumeric && (type.length > limits::kMaxNumericDigits || type.length < 0);
@@ -317,7 +333,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
     }
     column.type.is_exact |= needs_exact_form(column.type);
     source.columns.push_back({.name = column.name,
-                              .type = {column.type, !column.type.is_exact},
+                              .type = {.declared = column.type, .is_stored_form = !column.type.is_exact, .collation = get_locale_collation(cursor_, column)},
                               .is_generated = column.generated_value.has_value()});
   }
   add_key_ranks(cursor_, rewriter_, table, context_.schema, context_.typing);

@@ -5,6 +5,7 @@
 #include "dialect/functions/collations.h"
 #include "dialect/resolve/coercer.h"
 #include "dialect/types/conversion.h"
+#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -371,6 +372,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
   if (!std::ranges::all_of(operands, has_stored_form)) align_numeric_forms(operands);
   const bool is_ordering = cursor_.get_token(token_index).is_any({"<", "<=", ">", ">=", "BETWEEN"}) ||
                            cursor_.get_token(token_index + 1).is("BETWEEN");
+  if (is_ordering) share_collation(operands);
   for (Expression* operand : operands) is_ordering ? make_comparable(*operand) : make_equatable(*operand);
 }
 
@@ -512,7 +514,19 @@ void Coercer::align_numeric_forms(Values operands) {
   }
 }
 
+void share_collation(std::span<Expression* const> values) {
+  TextCollation collation = TextCollation::kDefault;
+  for (const Expression* value : values) collation = std::max({collation, value->collation, value->type.collation});
+  for (Expression* value : values) value->collation = value->type.collation = collation;
+}
+
 void Coercer::make_comparable(Expression& expression) {
+  if (const LocaleCode code = get_locale_code(std::max(expression.collation, expression.type.collation))) {
+    if (get_element_type(expression.get_type()) != kUnknown || expression.type.declared == kPaddedCharType)
+      cursor_.throw_unsupported(expression.range.begin, "ordering this type under the collation of a locale");
+    if (is_text_type(expression.get_type()) && !std::exchange(expression.is_collated, true))
+      rewriter_.wrap_range(expression.range, "", fmt::format(" COLLATE {}{}", kLocaleOrderPrefix, code));
+  }
   const bool is_enum_array = is_enum_array_type(expression.get_type());
   if (!is_enum_array) make_equatable(expression);
   if (!(is_enum_array || is_enum_type(expression.get_type())) || std::exchange(expression.is_collated, true))

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <sstream>
+#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -33,6 +34,7 @@ std::string format_view_summary(const ViewSummary& summary) {
                     column.expansion.node_count, column.expansion.depth);
     if (column.folding != Folding::kNone) text += fmt::format(" = {}", static_cast<int>(column.folding));
     if (column.type.has_c_collation()) text += " C";
+    if (get_locale_code(collation) != 0) text += fmt::format(" L {}", get_locale_code(collation));
   }
   return text + " */";
 }
@@ -53,6 +55,10 @@ std::optional<ViewSummary> parse_view_summary(std::string_view view_sql) {
   for (char separator = 0; input >> separator;) {
     if (int folding_number = 0; separator == '=' && !summary.columns.empty() && input >> folding_number) {
       summary.columns.back().folding = static_cast<Folding>(folding_number);
+      continue;
+    }
+    if (LocaleCode code = 0; separator == 'L' && !summary.columns.empty() && input >> code) {
+      summary.columns.back().type.collation = make_collation(code, /*is_explicit=*/false);
       continue;
     }
     if (separator == 'C' && !summary.columns.empty()) {

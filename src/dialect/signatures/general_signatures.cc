@@ -35,12 +35,12 @@ std::vector<Signature> list_general_signatures() {
       {"pg_input_is_valid", {kText, kText}, kBoolean, kPrefixedName},
 
       {"current_user session_user", {}, kText, "current_user()"},
-      {"current_schema", {}, kText, "('public')"},
       {"version", {}, kText, "('PostgreSQL 15.0 (Quorate)')"},
       {"?element",
        {kInt8, kInt4},
        kRecord,
        "quorate_record('x', 20, {0}, 'n', 23, {1})"},  // Of _pg_expandarray.
+      {"?named", {kCommon, kText}, kCommon, "({0})"},  // An inlined function, and its name.
       {"?field", {kRecord, kText}, kInt8, "quorate_integer_field"},
       {.names = "pg_get_keywords",
        .result = kText,

@@ -62,7 +62,7 @@ bool may_read_settings(const TokenCursor& cursor) {
     if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
     if (equals_ignoring_case(name.text.substr(0, 3), "pg_")
             ? to_lower(name.text).find("_advisory_") == std::string::npos
-            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas",
+            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas", "current_schema",
                            "regclass", "regtype", "format_type"}))
       return true;
   }
@@ -242,22 +242,25 @@ bool classify_explain(TokenCursor& cursor, ParsedStatement& statement) {
 }
 
 // Reads CREATE, ALTER or DROP and the kind of the object, and returns them as a verb.
-std::string read_definition_verb(TokenCursor& cursor) {
+std::string read_definition_verb(TokenCursor& cursor, ParsedStatement& statement) {
   const Token& action = cursor.read_token();
   const bool replaces = action.is("CREATE") && cursor.accept_sequence({"OR", "REPLACE"});
-  if (cursor.peek_token().is_any({"TEMP", "TEMPORARY"})) {
-    cursor.throw_unsupported(cursor.get_index(), "a temporary object",
-                             "Use a common table expression, or an ordinary table or view.");
+  if (action.is("CREATE")) {
+    cursor.accept_any({"GLOBAL", "LOCAL", "UNLOGGED"});
+    statement.creates_temporary_object = cursor.accept_any({"TEMP", "TEMPORARY"});
   }
   cursor.accept_any({"UNIQUE", "VIRTUAL"});
   if (cursor.peek_token().kind != TokenKind::kWord) cursor.throw_syntax_error();
   const Token& object = cursor.read_token();
-  if (replaces && !object.is("VIEW"))
+  if (replaces && !object.is_any({"VIEW", "FUNCTION"}))
     cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(object.text));
   std::string verb = to_upper(fmt::format("{} {}", action.text, object.text));
-  if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE"}) &&
+  if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE", "FUNCTION"}) &&
       (action.is("ALTER") ? !object.is("PROCEDURE") : !object.is_any({"TRIGGER", "EXTENSION", "DATABASE"})))
     cursor.throw_unsupported(0, verb);
+  statement.creates_temporary_object |= cursor.peek_token().is("pg_temp") && action.is("CREATE") && cursor.peek_token(1).is(".");
+  if (statement.creates_temporary_object && !object.is_any({"TABLE", "VIEW", "SEQUENCE"}))
+    cursor.throw_unsupported(1, "a temporary object of this kind");
   return verb;
 }
 
@@ -274,7 +277,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
   if (cursor.accept_sequence({"ALTER", "DEFAULT", "PRIVILEGES"})) {
     statement.verb = "ALTER DEFAULT PRIVILEGES";
   } else if (first.is_any({"CREATE", "DROP", "ALTER"})) {
-    statement.verb = read_definition_verb(cursor);
+    statement.verb = read_definition_verb(cursor, statement);
     statement.reads_settings |= statement.verb.ends_with(" DATABASE");
     if (statement.verb == "CREATE TABLE" && has_locking_clause(cursor)) statement.locking = Locking::kRows;
   } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT", "GRANT", "REVOKE"})) {

@@ -181,6 +181,7 @@ struct ParsedStatement {
   bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
   bool reads_assigned_column = false;  // As in SET total = total + 1.
   bool tests_assigned_column = false;  // As in SET state = 'paid' WHERE state = 'new'.
+  bool creates_temporary_object = false;
   bool reads_settings = false;         // Its text names a part of the catalog, or a function of the session.
 };
 

@@ -160,12 +160,15 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
   sql::Statement statement{prepared.text,
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
+  if (prepared.parsed.creates_temporary_object) context_.reserve_temporary_schema();
+  if (context_.has_search_path()) [[unlikely]] statement.text = context_.add_search_path(statement.text);
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
   portal.interval_style = context_.settings.get_values().interval_style;
   if (prepared.parsed.reads_settings) {
     for (auto& [name, value] : context_.settings.list_all(/*includes_custom=*/true))
       statement.settings.push_back({std::move(name), std::move(value)});
     statement.settings.push_back({sql::kDatabaseSetting, context_.resources.database_name});
+    statement.settings.push_back({sql::kTemporarySchemaSetting, context_.temporary_schema});
     statement.settings.push_back({sql::kProcessIdSetting, std::to_string(context_.cancel_key.process_id)});
   }
   // A query may write through a view.
@@ -400,6 +403,11 @@ void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
     context_.portals.clear();
     context_.settings.reset_all();
     context_.locks.release(context_.locks.drop_session_locks());
+    context_.drop_temporary_schema();
+  } else if (name == "temp" && !context_.temporary_schema.empty()) {
+    if (transaction_.is_open())
+      throw SqlException(sqlstate::kFeatureNotSupported, "DISCARD TEMP is not supported inside a transaction");
+    context_.drop_temporary_schema();
   }
 }
 

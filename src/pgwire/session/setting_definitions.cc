@@ -9,6 +9,8 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
+#include "dialect/syntax/search_path.h"
+#include "dialect/syntax/identifiers.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -159,16 +161,18 @@ Text apply_bytea_output(SettingValues& /*values*/, std::string_view text) {
   return is_any_of(text, {"hex"}) ? Text("hex") : std::nullopt;
 }
 
-// An unqualified name is always in `public`. A path without any user schema is for qualified names, as in the
-// output of pg_dump.
-Text apply_search_path(SettingValues& /*values*/, std::string_view text) {
-  bool has_other_schema = false;
-  for (const auto item : absl::StrSplit(std::string(text), ',')) {
-    const std::string_view name = sql::strip_whitespace({item.data(), item.size()});
-    if (is_any_of(name, {"public"}) || name == R"("public")") break;
-    has_other_schema |= !is_any_of(name, {"", R"("")", "pg_catalog", "pg_temp", "$user", R"("$user")"});
+// A path without any schema is for qualified names, as in the output of pg_dump.
+Text apply_search_path(SettingValues& values, std::string_view text) {
+  if (sql::contains_character(text, '*')) return std::nullopt;
+  try {
+    const auto user = values.texts.find("session_authorization");
+    const std::vector<std::string> schemas = sql::parse_search_path(text, user != values.texts.end() ? user->second : "");
+    values.search_path = schemas == std::vector<std::string>{"public"} ? "" : sql::format_identifiers(schemas);
+  } catch (const SqlException&) {
+    return std::nullopt;
   }
-  return has_other_schema ? std::nullopt : Text(text);
+  values.search_path_hash = std::hash<std::string>()(values.search_path);
+  return Text(text);
 }
 
 // A positive value selects the shortest exact output.
@@ -235,7 +239,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"quorate.read_consistency", "linearizable", apply_read_consistency, "linearizable or session"},
       {"quorate.request_id", "", apply_request_id, "text of 1 byte or more"},
       {"row_security", "on", apply_any_text},
-      {"search_path", "public", apply_search_path, "a list that starts with public"},
+      {"search_path", "public", apply_search_path, "a list of schemas"},
       {"server_encoding", "UTF8", nullptr, "", kReported},
       {"server_version", "15.0", nullptr, "", kReported},
       {"server_version_num", "150000"},

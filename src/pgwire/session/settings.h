@@ -24,6 +24,9 @@ struct SettingValues {
   Index min_commit_index;
   std::string request_id;
   std::string time_zone;                           // Empty for UTC under any name.
+  // With the user's name for $user. Empty if every name is in public, or must be qualified.
+  std::string search_path;
+  size_t search_path_hash = 0;
   std::chrono::milliseconds statement_timeout{0};  // 0 is no timeout.
   std::chrono::milliseconds lock_timeout{0};
   std::chrono::milliseconds tcp_user_timeout{0};

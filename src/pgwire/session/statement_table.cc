@@ -82,7 +82,7 @@ void StatementTable::throw_missing(std::string_view name) {
 }
 
 StatementTable::SchemaState StatementTable::get_schema_state() const {
-  return {context_.resources.database.get_schema_version(), context_.ddl_count};
+  return {context_.resources.database.get_schema_version(), context_.ddl_count, context_.settings.get_values().search_path_hash};
 }
 
 StatementTable::Entry* StatementTable::find(std::string_view name) {
@@ -248,7 +248,10 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
                                                 bool can_postpone) {
   StatementCache& cache = context_.resources.statement_cache;
   const uint64_t schema_version = get_schema_state().schema_version;
-  const StatementCache::Entry* cached = cache.find(schema_version, context_.user, text, declared_types);
+  // A description holds for one user and one search path.
+  const std::string path_key = context_.has_search_path() ? context_.add_search_path(context_.user) : "";
+  const std::string& cache_key = path_key.empty() ? context_.user : path_key;
+  const StatementCache::Entry* cached = cache.find(schema_version, cache_key, text, declared_types);
   if (cached != nullptr && !transaction_.has_ddl() && cached->snapshot_index >= context_.ddl_commit_index) {
     check_transaction_accepts(transaction_, cached->statement->parsed.kind);
     context_.client.observe_index(cached->snapshot_index);
@@ -265,6 +268,7 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
   check_syntax_if_failed(transaction_, text);
   check_transaction_accepts(transaction_, statement->parsed.kind);
 
+  if (statement->parsed.creates_temporary_object) context_.reserve_temporary_schema();
   std::optional<Index> snapshot_index;
   statement->is_described = true;
   if (const auto* cursor = std::get_if<sql::CursorDetails>(&statement->parsed.details)) {
@@ -298,12 +302,12 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
   const StatementKind kind = statement->parsed.kind;
   if (kind == StatementKind::kBegin || kind == StatementKind::kCommit) snapshot_index = Index();
   if (snapshot_index && !statement->description.is_from_former_schema)
-    cache.insert(schema_version, context_.user, {statement, *snapshot_index});
+    cache.insert(schema_version, cache_key, {statement, *snapshot_index});
   co_return statement;
 }
 
 Task<Index> StatementTable::describe_on_snapshot(PreparedStatement& statement) {
-  const auto describe_statement = [user = context_.user, text = statement.text,
+  const auto describe_statement = [user = context_.user, text = context_.add_search_path(statement.text),
                                    types = statement.declared_types](node::LocalTransaction& transaction) {
     return std::pair(transaction.describe(user, text, types), transaction.get_commit_index());
   };

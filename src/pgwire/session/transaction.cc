@@ -681,7 +681,7 @@ void Transaction::submit_to_pipeline() {
 
 Task<sql::StatementDescription> Transaction::describe_statement(const PreparedStatement& statement) {
   co_await run_deferred_statements();
-  auto describe = [user = context_.user, text = statement.text,
+  auto describe = [user = context_.user, text = context_.add_search_path(statement.text),
                    types = statement.declared_types](node::LocalTransaction& transaction) {
     return transaction.describe(user, text, types);
   };

@@ -191,8 +191,9 @@ CatalogEntry read_commented_object(TransactionContext& context, TokenCursor& cur
         table.kind == kTable ? load_stored_table(context, table.name) : StoredTable{table.name};
     return get_constraint_entry(context, table, get_constraint(definition, name));
   }
-  if (keyword.is("PROCEDURE")) {
+  if (keyword.is_any({"PROCEDURE", "FUNCTION"})) {
     if (cursor.peek_token().is("(")) cursor.skip_parentheses();
+    if (keyword.is("FUNCTION")) return get_named_entry(context, kFunction, name);
     return get_named_entry(context, kProcedure, context.schema.get_procedure(name).name);
   }
   for (const ObjectKind kind : {kTable, kView, kIndex, kSequence}) {

@@ -12,6 +12,7 @@
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
+#include "sql/schema/function_definition.h"
 
 namespace quorate::sql {
 namespace {
@@ -52,6 +53,10 @@ class Dropper {
         break;
       case kEnum:
         release_enum(entry, change);
+        break;
+      case kFunction:
+        for (const SchemaObject& user : list_function_users(context_, entry, change))
+          drop_dependent(change, user.type == "view" ? kView : kTrigger, user.name);
         break;
       case kSchema:
         release_schema(entry, change);
@@ -132,7 +137,10 @@ class Dropper {
   }
 
   void release_schema(const CatalogEntry& schema, const std::string& change) {
-    for (const CatalogEntry& entry : store_.list_children(0)) {
+    std::vector<CatalogEntry> entries = store_.list_children(0);
+    // Tables may use functions.
+    std::ranges::stable_partition(entries, [](const CatalogEntry& entry) { return entry.kind != kFunction; });
+    for (const CatalogEntry& entry : entries) {
       if (entry.kind == kDefaultPrivileges && entry.name == schema.name) store_.remove_entry(entry);
       if (is_schema_member(context_, entry, schema.name)) drop_dependent(change, entry.kind, entry.name);
     }
@@ -170,7 +178,7 @@ std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind 
   if (if_exists) return std::nullopt;
   const bool is_relation = kind == kTable || kind == kView || kind == kSequence;
   throw SqlException(is_relation       ? sqlstate::kUndefinedTable
-                     : kind == kSchema ? sqlstate::kInvalidSchemaName
+                     : kind == kFunction ? sqlstate::kUndefinedFunction : kind == kSchema ? sqlstate::kInvalidSchemaName
                                        : sqlstate::kUndefinedObject,
                      fmt::format("{} {} does not exist", describe_kind(kind), quote_for_message(name)));
 }
@@ -186,6 +194,7 @@ void drop_objects(TransactionContext& context, TokenCursor& cursor) {
   do {
     const std::string name = read_qualified_name(cursor).get_stored_name();
     std::optional<CatalogEntry> target = find_target(context, kind, name, if_exists);
+    if (kind == kFunction && cursor.peek_token().is("(")) cursor.skip_parentheses();
     // The names of triggers are unique in the database, so the table only has to match.
     if (kind == kTrigger && cursor.accept_token("ON")) {
       const std::optional<CatalogEntry> table =

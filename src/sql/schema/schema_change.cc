@@ -17,6 +17,8 @@
 #include "sql/schema/user_change.h"
 #include "sql/writes/constraint_timing.h"
 #include "sqlite/authorizer.h"
+#include "sql/schema/temporary_objects.h"
+#include "sql/schema/function_definition.h"
 
 namespace quorate::sql {
 namespace {
@@ -83,6 +85,8 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
       {"CREATE DATABASE", create_database},
       {"DROP DATABASE", drop_database},
       {"COMMENT", set_comment},
+{"CREATE FUNCTION", create_function},
+{"ALTER FUNCTION", alter_function},
       {"GRANT", change_privileges},
       {"REVOKE", change_privileges},
       {"ALTER DEFAULT PRIVILEGES", alter_default_privileges},
@@ -116,7 +120,9 @@ void record_existence(TransactionContext& context, ObjectKind kind, const std::s
 }
 
 // Any user may change their own password.
-Role get_required_role(const TransactionContext& context, const ParsedStatement& parsed) {
+Role get_required_role(TransactionContext& context, const StatementPlan& plan) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  if (changes_only_temporary_tables(context, plan)) return Role::kReadWrite;
   if (parsed.verb == "TRUNCATE TABLE" || parsed.verb == "SET CONSTRAINTS") return Role::kReadWrite;
   if (parsed.kind != StatementKind::kAlterUser) return Role::kAdmin;
   const auto& user = std::get<UserDetails>(parsed.details);
@@ -143,7 +149,7 @@ bool is_create_table_as(const StatementPlan& plan) {
 std::string change_schema(TransactionContext& context, StatementPlan& plan,
                           std::span<const Value> parameters) {
   const ParsedStatement& parsed = plan.get_parsed();
-  context.check_may_write(parsed.verb, get_required_role(context, parsed));
+  context.check_may_write(parsed.verb, get_required_role(context, plan));
   const auto* procedure = std::get_if<ProcedureDetails>(&parsed.details);
   const auto* user = std::get_if<UserDetails>(&parsed.details);
   const std::string_view text = std::string_view(plan.get_text()).substr(0, parsed.body_size);
@@ -159,6 +165,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
     context.rows.begin_statement();
     context.schema.get_store().adopt_objects();
     const int64_t first_oid = context.schema.get_store().read_next_oid();
+    prepare_temporary_schema(context, plan);
     switch (parsed.kind) {
       case StatementKind::kCreateProcedure:
         create_procedure(context, text, *procedure);
@@ -186,6 +193,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
       record_existence(context, ObjectKind::kProcedure, procedure->name,
                        context.schema.find_procedure(procedure->name) != nullptr);
     apply_default_privileges(context, first_oid);
+    complete_temporary_object(context, plan, first_oid);
     context.rows.end_statement();
   });
   return tag;

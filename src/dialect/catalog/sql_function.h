@@ -1,0 +1,35 @@
+// A function in the language SQL. Its entry's source is its CREATE FUNCTION statement from the parameter list on.
+#pragma once
+
+#include "dialect/catalog/catalog_entry.h"
+#include "dialect/syntax/token_cursor.h"
+
+namespace quorate::sql {
+
+struct FunctionParameter {
+  std::string name;  // May be empty.
+  std::string type_sql;
+  std::string default_sql;
+};
+
+struct SqlFunction {
+  std::vector<FunctionParameter> parameters;
+  std::vector<FunctionParameter> result_columns;  // Of RETURNS TABLE.
+  std::string result_sql;                         // Otherwise a type, or a table's name.
+  bool returns_set = false;
+  bool is_strict = false;
+  char volatility = 'v';  // pg_proc.provolatile
+  std::string body;       // As it is written.
+  std::string query;      // The one statement of `body`.
+};
+
+// `cursor` is at the parameter list. Throws SqlException, with 0A000 for a function that is more than one query.
+SqlFunction parse_sql_function(TokenCursor& cursor);
+SqlFunction parse_sql_function(const CatalogEntry& entry);
+
+// As in CREATE FUNCTION, without parentheses.
+std::string format_parameters(std::span<const FunctionParameter> parameters, bool has_defaults);
+// As behind RETURNS.
+std::string format_result_type(const SqlFunction& function);
+
+}  // namespace quorate::sql

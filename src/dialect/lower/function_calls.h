@@ -1,0 +1,17 @@
+// Replaces the call of a user's function with its query. So SQLite plans both together, and the caller's
+// privileges apply.
+#pragma once
+
+#include "dialect/privilege.h"
+#include "dialect/schema.h"
+#include "dialect/syntax/syntax.h"
+
+namespace quorate::sql {
+
+// Restarts the translation if `call` is that of a user's function, or has the schema public. Otherwise it returns.
+void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor, std::vector<RelationAccess>& accesses);
+
+// Translates a call of the function with NULL arguments. Throws SqlException if its query is invalid.
+void check_function_query(const CatalogEntry& entry, Schema& schema);
+
+}  // namespace quorate::sql

@@ -1,0 +1,25 @@
+// Finds the names of objects in a client's statement by its tokens, for edits of its text before translation.
+#pragma once
+
+#include "dialect/syntax/token_cursor.h"
+
+namespace quorate::sql {
+
+enum class NameRole : uint8_t {
+  kRelation,
+  kRelationText,  // A string that names a relation, as in nextval('s').
+  kType,          // It may be built in.
+  kFunction,      // It may be built in, or be no function at all.
+  kCreated,       // The subject of CREATE, unless that is an index or a trigger.
+};
+
+struct ObjectPosition {
+  uint32_t index = 0;  // Of the name's first token.
+  NameRole role = NameRole::kRelation;
+  bool has_schema = false;
+};
+
+// In ascending order. A reference to a common table is left out.
+std::vector<ObjectPosition> list_object_positions(const TokenCursor& cursor);
+
+}  // namespace quorate::sql
