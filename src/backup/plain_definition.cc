@@ -207,6 +207,16 @@ std::string remove_key_collations(std::string_view index_text) {
   return rewriter.render_range({0, cursor.get_token_count()});
 }
 
+std::string remove_key_options(std::string_view text) {
+  const TokenCursor cursor(text);
+  std::vector<sql::TextEdit> edits;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).is("NULLS") && cursor.get_token(index + 1).is_any({"FIRST", "LAST"}))
+      edits.push_back({{index, index + 2}, ""});
+  }
+  return sql::apply_text_edits(cursor, edits);
+}
+
 std::string restore_plain_types(std::string_view text) {
   TokenCursor cursor(text);
   std::vector<sql::TextEdit> edits;

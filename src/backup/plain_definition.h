@@ -26,5 +26,7 @@ std::string restore_plain_types(std::string_view text);
 // Removes Quorate's collations from the columns of an index's key, as make_plain_table_definition does from a
 // table's. A foreign key may need the index.
 std::string remove_key_collations(std::string_view index_text);
+// Makes ordinary unique keys of those with NULLS NOT DISTINCT or DEFERRABLE, in a table's or an index's text.
+std::string remove_key_options(std::string_view text);
 
 }  // namespace quorate::backup

@@ -53,6 +53,8 @@ struct SessionSetting {
 // Properties of the session that Statement::settings carries beside the real settings.
 inline constexpr const char* kDatabaseSetting = "quorate.database";
 inline constexpr const char* kTemporarySchemaSetting = "quorate.temporary_schema";
+// Present if the session has applied ParsedStatement::setting_changes.
+inline constexpr const char* kAppliedChangesSetting = "quorate.has_applied_changes";
 inline constexpr const char* kProcessIdSetting = "quorate.backend_pid";
 
 struct Statement {

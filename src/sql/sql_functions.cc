@@ -12,6 +12,7 @@
 #include "sql/writes/copy_loader.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_error.h"
+#include "sql/writes/deferrable_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -121,6 +122,7 @@ void register_sql_functions(TransactionContext& context) {
   register_lock_functions(context);
   register_copy_function(context);
   register_catalog_access(context);
+  register_duplicate_function(context);
   add_function("quorate_fail_null", 2, raise_null_violation);
   add_function("fail", 1, raise_exception);
   add_function("last_insert_rowid", 0, [&](auto) { return get_last_insert_rowid(context); });

@@ -12,6 +12,7 @@ import pytest
 from psycopg.pq import TransactionStatus
 
 from support.sql import expect_sqlstate
+from support.waiting import wait_until
 
 
 @pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "NO ACTION"])
@@ -162,3 +163,45 @@ def test_sequence_with_an_increment_is_unique_across_nodes(cluster, unique_name)
         block.execute(f"SELECT setval('{unique_name}', 3, false)")
         block.rollback()
     assert min(draw_values()) == 3
+
+
+@pytest.mark.parametrize("script", [
+    "INSERT INTO {0} VALUES (2, 'a')", "CALL {0}_add()",
+    "CALL {0}_add(); SAVEPOINT s; DELETE FROM {0}; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s"])
+def test_deferred_unique_key_is_checked_at_the_commit(connection, table, script):
+    connection.execute(f"""
+        INSERT INTO {table} VALUES (1, 'a'); ALTER TABLE {table} ADD UNIQUE (value) DEFERRABLE INITIALLY DEFERRED;
+        CREATE PROCEDURE {table}_add() AS $$ INSERT INTO {table} VALUES (2, 'a') $$""")
+    connection.execute("BEGIN")
+    for statement in script.format(table).split("; "):
+        connection.execute(statement)
+    with expect_sqlstate("23505"):
+        connection.execute("COMMIT")
+    job_id, = connection.execute(f"SELECT enqueue('{table}_add')").fetchone()
+    wait_until(lambda: connection.execute("SELECT job_state(%s)", [job_id]).fetchone() == ("failed",),
+               "the job to fail")
+    assert connection.execute(f"TABLE {table}").fetchall() == [(1, "a")]
+
+
+def test_function_with_numbered_parameters(connection, unique_name):
+    connection.execute(f"CREATE FUNCTION {unique_name}(INT, INT) RETURNS INT LANGUAGE sql AS 'SELECT $1 - $2'")
+    assert connection.execute(f"SELECT {unique_name}(%s, %s) * 2", [5, 3]).fetchone() == (4,)
+
+
+def test_query_changes_settings_only_unconditionally(connection):
+    assert connection.execute("SELECT set_config('app.a', %s, false), set_config('app.b', 'y', true), 1",
+                              ["x"]).fetchone() == ("x", "y", 1)
+    for statement in ["SELECT set_config('app.a', 'z', false), 1 WHERE random() < 2",
+                      "SELECT current_setting('app.a'), set_config('app.a', 'z', false)"]:
+        with expect_sqlstate("0A000"):
+            connection.execute(statement)
+    assert connection.execute("SELECT current_setting('app.a'), current_setting('app.b')").fetchone() == ("x", "")
+
+
+def test_sizes_count_rows_overflow_pages_and_indexes(connection, table):
+    connection.execute(f"""CREATE INDEX ON {table} (substr(value, 1, 100));
+        INSERT INTO {table} SELECT i, repeat('x', 10000) FROM generate_series(1, 3000) i""")
+    table_bytes, index_bytes, total_bytes = connection.execute(
+        "SELECT pg_table_size(%(t)s), pg_indexes_size(%(t)s), pg_total_relation_size(%(t)s)",
+        {"t": table}).fetchone()
+    assert 30e6 < table_bytes < 40e6 and 300e3 < index_bytes < 700e3 and total_bytes == table_bytes + index_bytes

@@ -11,7 +11,7 @@ from psycopg.conninfo import conninfo_to_dict
 from support.postgres import PROGRAM_DIRECTORY, create_database
 
 DIRECTORY = Path(__file__).parent
-# .ci/run and docs/migration.md have the command that installs them.
+# .ci/run has the command that installs them.
 NODE_MODULES = Path(os.environ.get("QUORATE_NODE_MODULES", DIRECTORY / "node/node_modules"))
 NEEDS_NODE_MODULES = pytest.mark.skipif(not NODE_MODULES.exists(), reason=f"{NODE_MODULES} does not exist")
 VARIABLE_NAMES = {"dbname": "PGDATABASE", "host": "PGHOST", "port": "PGPORT", "user": "PGUSER",

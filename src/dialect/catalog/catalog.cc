@@ -137,11 +137,12 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     constraints_by_oid_[entry->oid] = &constraint;
     if (entry->kind != kKey) continue;
     constraint.index_oid = entry->oid + 1;
-    IndexDefinition index;
+    IndexDefinition index{.has_equal_nulls = constraint.definition.has_equal_nulls};
     for (const std::string& column : constraint.definition.columns) index.keys.push_back({.column = column});
     add_index(schema, table, {.oid = constraint.index_oid, .kind = kIndex, .name = entry->name},
               std::move(index));
     relations_.back().is_unique = true;
+    relations_.back().is_deferrable = constraint.definition.is_deferrable;
     relations_.back().is_primary = constraint.definition.kind == ConstraintKind::kPrimaryKey;
   }
 }

@@ -55,6 +55,7 @@ struct CatalogRelation {
   IndexDefinition index;
   bool is_unique = false;
   bool is_primary = false;
+  bool is_deferrable = false;
 
   // Returns 0 if there is no such column.
   int64_t get_column_number(std::string_view column) const;

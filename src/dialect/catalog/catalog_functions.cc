@@ -269,6 +269,32 @@ Value format_default_acl(Context context, Arguments arguments) {
   return format_acl(list_grants(object), owner_oid, context.catalog.get_users());
 }
 
+template <bool includes_own_pages, bool includes_indexes>
+Value get_relation_size(Context context, Arguments arguments) {
+  const CatalogRelation* relation = context.catalog.find_relation(get_oid(context, arguments[0]));
+  if (relation == nullptr) return {};
+  int64_t byte_count = includes_own_pages ? context.measure_relation(*relation) : 0;
+  for (const CatalogRelation* index : relation->indexes) byte_count += includes_indexes ? context.measure_relation(*index) : 0;
+  return byte_count;
+}
+
+Value get_database_size(Context context, Arguments /*arguments*/) {
+  int64_t byte_count = 0;
+  for (const CatalogRelation& relation : context.catalog.get_relations()) byte_count += context.measure_relation(relation);
+  return byte_count;
+}
+
+// pg_size_pretty. It changes the unit at 10,240, and rounds half away from zero.
+Value format_size(Context /*context*/, Arguments arguments) {
+  constexpr int64_t kLimit = 10 * 1024;
+  const int64_t byte_count = get_integer_argument(arguments[0]);
+  if (byte_count > -kLimit && byte_count < kLimit) return fmt::format("{} bytes", byte_count);
+  int64_t half_count = byte_count / 512;
+  std::string_view prefixes = "kMGTP";
+  for (; prefixes.size() > 1 && std::abs(half_count) >= 2 * kLimit - 1; half_count /= 1024) prefixes.remove_prefix(1);
+  return fmt::format("{} {}B", (half_count + (half_count < 0 ? -1 : 1)) / 2, prefixes.front());
+}
+
 Value get_setting(Context context, Arguments arguments) {
   const std::string& name = get_text_argument(arguments[0]);
   if (const std::string* value = context.find_setting(name)) return *value;
@@ -277,10 +303,11 @@ Value get_setting(Context context, Arguments arguments) {
                      "unrecognized configuration parameter " + quote_for_message(name));
 }
 
-Value refuse_setting_change(Context /*context*/, Arguments /*arguments*/) {
+Value get_changed_setting(Context context, Arguments arguments) {
+  if (context.find_setting(kAppliedChangesSetting) != nullptr) return get_setting(context, arguments.first(1));
   throw SqlException(
       sqlstate::kFeatureNotSupported,
-      "set_config must be the only expression of its statement, with literals or parameters as arguments");
+      "set_config must be an item of a SELECT without FROM, with literals or parameters as arguments");
 }
 
 // For objects of a kind that Quorate lacks, such as partitions.
@@ -337,7 +364,7 @@ const std::vector<CatalogFunction>& get_functions() {
        [](Context, Arguments arguments) -> Value {
          return format_identifier(get_text_argument(arguments[0]));
        }},
-      {"set_config", {{kText, kText, kBoolean}}, kText, refuse_setting_change},
+      {"set_config", {{kText, kText, kBoolean}}, kText, get_changed_setting},
       {"has_database_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kText>},
       {"has_schema_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegNamespace>},
       {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass>},
@@ -349,6 +376,12 @@ const std::vector<CatalogFunction>& get_functions() {
        kBoolean,
        check_privilege<kRegClass, 1>},
       {"pg_has_role", kObjectAndPrivilege, kBoolean, check_membership},
+      {"pg_relation_size", {{kRegClass}}, kInt8, get_relation_size<true, false>},
+      {"pg_table_size", {{kRegClass}}, kInt8, get_relation_size<true, false>},
+      {"pg_indexes_size", {{kRegClass}}, kInt8, get_relation_size<false, true>},
+      {"pg_total_relation_size", {{kRegClass}}, kInt8, get_relation_size<true, true>},
+      {"pg_database_size", {{kText}, {kOid}}, kInt8, get_database_size},
+      {"pg_size_pretty", {{kInt8}, {kNumeric}}, kText, format_size},
       {"pg_encoding_to_char", {{kInt4}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
       {"pg_is_in_recovery", {{}}, kBoolean, return_false},
       {"pg_is_other_temp_schema", {{kOid}}, kBoolean, check_other_temporary_schema},

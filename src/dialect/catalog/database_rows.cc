@@ -63,9 +63,6 @@ void add_types(const CatalogContext& context, SystemRows& rows) {
     add_type(context, properties.type, rows);
     if (properties.array_type != Type::kUnknown) add_type(context, properties.array_type, rows);
   }
-  // Columns of this type are described as text. Clients read the longest identifier from its row.
-  add_type(context, Type::kText, rows);
-  rows.set_fields({{"oid", kNameTypeOid}, {"typname", "name"}, {"typlen", 64}, {"typarray", 0}});
   for (const CatalogEnum& type : context.catalog.get_enums()) {
     add_type(context, static_cast<Type>(type.entry.oid), rows);
     rows.set_fields({{"typnamespace", type.schema_oid}, {"typtype", 'e'}, {"typinput", kEnumInputOid}});
@@ -264,7 +261,7 @@ void add_tablespaces(const CatalogContext& /*context*/, SystemRows& rows) {
 
 void add_settings(const CatalogContext& context, SystemRows& rows) {
   for (const auto& [name, value] : context.settings) {
-    if (name != kDatabaseSetting && name != kTemporarySchemaSetting)
+    if (name != kDatabaseSetting && name != kTemporarySchemaSetting && name != kAppliedChangesSetting)
       rows.add_row({{"name", name}, {"setting", value}, {"vartype", "string"}, {"sourceline", Value()}});
   }
 }

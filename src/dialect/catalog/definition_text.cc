@@ -14,6 +14,8 @@
 namespace quorate::sql {
 namespace {
 
+constexpr std::string_view kEqualNullsClause = " NULLS NOT DISTINCT";
+
 // A number is written without quotes only if it would be read as its own type.
 std::string format_constant(Schema& schema, const std::string& text, Type type) {
   if (type == Type::kBoolean) return text == "t" ? "true" : "false";
@@ -159,8 +161,8 @@ std::string format_constraint(const CatalogConstraint& constraint, bool is_prett
   if (definition.kind == ConstraintKind::kForeignKey)
     return format_foreign_key(constraint, qualifies_public).append(validity);
   if (definition.is_key()) {
-    return fmt::format("{} ({})", definition.kind == ConstraintKind::kUnique ? "UNIQUE" : "PRIMARY KEY",
-                       format_identifiers(definition.columns));
+    return fmt::format("{}{} ({}){}", definition.kind == ConstraintKind::kUnique ? "UNIQUE" : "PRIMARY KEY",
+                       definition.has_equal_nulls ? kEqualNullsClause : "", format_identifiers(definition.columns), definition.format_timing());
   }
   const std::string condition = normalize_expression(
       constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source);
@@ -176,6 +178,7 @@ std::string format_index(const CatalogRelation& index, bool qualifies_public) {
                                  index.table->name.format_text(qualifies_public), fmt::join(keys, ", "));
   if (!definition.included_columns.empty())
     text += fmt::format(" INCLUDE ({})", format_identifiers(definition.included_columns));
+  if (definition.has_equal_nulls) text += kEqualNullsClause;
   if (!definition.predicate.empty()) text += " WHERE " + enclose_expression(definition.predicate);
   return text;
 }

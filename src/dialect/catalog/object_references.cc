@@ -47,7 +47,7 @@ std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName
                                      std::string_view text) {
   if (name.schema.empty() || name.schema == "pg_catalog") {
     consume_prefix(text, "pg_catalog.");
-    if (name.name == "name") return kNameTypeOid;
+    if (name.name == "name") return get_type_oid(Type::kName);
     if (const Type type = parse_written_type(text).type; type != Type::kUnknown) return get_type_oid(type);
     for (const TypeProperties& properties : get_type_properties()) {
       for (const Type type : {properties.type, properties.array_type}) {

@@ -89,10 +89,14 @@ void read_key(TokenCursor& cursor, StoredConstraint& key, StoredColumn* column) 
   if (is_primary) cursor.expect_token("KEY");
   key.kind = is_primary ? ConstraintKind::kPrimaryKey : ConstraintKind::kUnique;
   key.sql = is_primary ? "PRIMARY KEY " : "UNIQUE ";
+  key.has_equal_nulls = !cursor.accept_sequence({"NULLS", "DISTINCT"}) && cursor.accept_sequence({"NULLS", "NOT", "DISTINCT"});
   if (column == nullptr) {
     const uint32_t begin = cursor.get_index();
     key.columns = read_key_columns(cursor);
-    key.sql += cursor.get_text(cursor.get_range_from(begin));
+    key.sql += get_marked_text(cursor, cursor.get_range_from(begin));
+    // See patches/sqlite/unique-key-options.patch.
+    if (cursor.get_token(begin + 2).is("NULLS")) (cursor.get_token(begin + 3).is("FIRST") ? key.has_equal_nulls : key.is_deferrable) = true;
+    key.is_deferred = key.sql.ends_with(kDeferredKeyComment);
     key.sql += read_conflict_clause(cursor);
     return;
   }
@@ -285,7 +289,7 @@ std::string format_stored_table(const StoredTable& table) {
   std::ranges::transform(table.columns, std::back_inserter(items), format_column);
   for (const StoredConstraint& constraint : table.constraints) {
     items.push_back(fmt::format("CONSTRAINT {} {}{}", quote_identifier(constraint.name), constraint.sql,
-                                constraint.format_timing()));
+                                constraint.is_key() ? "" : constraint.format_timing()));
   }
   return fmt::format("CREATE TABLE {} ({}){}{}{}",
                      to_lower(table.unquoted_name) == table.name && !table.name.empty()
@@ -340,6 +344,7 @@ IndexDefinition parse_index_body(std::string_view body) {
   } while (cursor.accept_token(","));
   cursor.expect_token(")");
   if (cursor.accept_token("INCLUDE")) index.included_columns = cursor.read_name_list();
+  index.has_equal_nulls = cursor.accept_sequence({"NULLS", "NOT", "DISTINCT"});
   skip_terms_until(cursor, {"WHERE"});
   if (cursor.accept_token("WHERE"))
     index.predicate = normalize_expression(cursor.get_text({cursor.get_index(), cursor.get_token_count()}));

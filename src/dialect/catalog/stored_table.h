@@ -8,6 +8,9 @@
 
 namespace quorate::sql {
 
+// Follows the stored text of a unique key that is INITIALLY DEFERRED.
+inline constexpr std::string_view kDeferredKeyComment = " /*quorate_deferred*/";
+
 // A member whose name ends in _sql is text of the definition, or empty if it lacks that clause.
 struct StoredColumn {
   std::string name;
@@ -35,8 +38,10 @@ struct StoredConstraint {
   std::string update_action = "NO ACTION";
   std::string delete_action = "NO ACTION";
   bool is_match_full = false;
+  // Of a foreign or a unique key.
   bool is_deferrable = false;
   bool is_deferred = false;
+  bool has_equal_nulls = false;  // Of a unique key with NULLS NOT DISTINCT.
 
   bool is_key() const { return kind == ConstraintKind::kPrimaryKey || kind == ConstraintKind::kUnique; }
   bool has_column(std::string_view column) const;
@@ -81,6 +86,7 @@ struct IndexDefinition {
   std::vector<IndexKey> keys;
   std::vector<std::string> included_columns;
   std::string predicate;
+  bool has_equal_nulls = false;
 
   bool reads_column(std::string_view column) const;
 };

@@ -21,6 +21,10 @@ Type find_internal_type(std::string_view name) {
   return found->type;
 }
 
+bool is_name_column(std::string_view column) {
+  return column != "name" && (column.ends_with("name") || column.ends_with("_schema") || column == "enumlabel");
+}
+
 std::vector<SystemTable> make_system_tables() {
   absl::flat_hash_map<std::string_view, SystemRowSource> sources;
   for (const SystemRowSources& part :
@@ -31,7 +35,7 @@ std::vector<SystemTable> make_system_tables() {
     SystemTable& table = tables.emplace_back(name, oid, Table(), sources[name]);
     for (const std::string& column : std::vector<std::string>(absl::StrSplit(std::string(columns), ' '))) {
       const auto [column_name, type_name] = split_once(column, ':');
-      table.table.columns.push_back({std::string(column_name), {find_internal_type(type_name)}});
+      table.table.columns.push_back({std::string(column_name), {type_name.empty() && is_name_column(column_name) ? Type::kName : find_internal_type(type_name)}});
     }
     table.table.columns.push_back({.name = "tableoid", .type = {Type::kOid}, .is_hidden = true});
     QUORATE_CHECK(table.table.columns.size() <= kMaxSystemColumnCount);

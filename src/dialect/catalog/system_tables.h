@@ -19,6 +19,7 @@ struct CatalogContext {
   std::span<const SessionSetting> settings;
   std::string_view user;
   Role role = Role::kReadOnly;
+  std::function<int64_t(const CatalogRelation&)> measure_relation;  // Returns its bytes.
 
   // Throws 0A000 if the statement has no settings.
   const std::string* find_setting(std::string_view name) const;
@@ -34,7 +35,7 @@ struct CatalogContext {
 struct SystemTableDeclaration {
   std::string_view name;  // With its schema, unless that is pg_catalog.
   int64_t oid;
-  std::string_view columns;  // Each is a name, and a colon and a pg_type.typname unless it is text.
+  std::string_view columns;  // Each is a name, and a colon and a pg_type.typname unless it is text or an object's name.
 };
 
 std::span<const SystemTableDeclaration> get_system_table_declarations();

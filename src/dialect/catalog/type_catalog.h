@@ -5,7 +5,6 @@
 
 namespace quorate::sql {
 
-inline constexpr int64_t kNameTypeOid = 19;
 inline constexpr int64_t kArrayInputOid = 750;
 inline constexpr int64_t kEnumInputOid = 3506;
 inline constexpr int64_t kDefaultCollationOid = 100;

@@ -8,6 +8,7 @@
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement_parsers.h"
+#include "dialect/catalog/stored_table.h"
 
 namespace quorate::sql {
 
@@ -81,6 +82,13 @@ void Resolver::translate_create_index() {
   }
   std::vector<Expression> expressions = parse_index_keys();
   std::vector<std::string> column_names = erase_index_options(scope.sources.front());
+  if (cursor_.get_token(1).is("UNIQUE") && parse_index_body(get_index_body(cursor_.get_text())).has_equal_nulls) {
+    // See patches/sqlite/unique-key-options.patch.
+    uint32_t end = expressions.front().range.end;
+    bool is_descending = false;
+    for (; !cursor_.get_token(end).is_any({",", ")"}); ++end) is_descending |= cursor_.get_token(end).is("DESC");
+    rewriter_.wrap_range({end, end + 1}, is_descending ? " NULLS LAST" : " NULLS FIRST", "");
+  }
   for (Expression& expression : expressions) {
     resolve_immutable(expression, [&] { resolve_expression(expression, scope); });
     if (expression.is_flexible && context_.typing == Typing::kStrict) {
@@ -141,8 +149,7 @@ std::vector<std::string> Resolver::erase_index_options(const Source& table) {
       cursor_.throw_error(begin, sqlstate::kUndefinedColumn,
                           fmt::format("column {} does not exist", quote_for_message(name)));
   }
-  if (cursor_.accept_sequence({"NULLS", "NOT"}))
-    cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
+  cursor_.accept_sequence({"NULLS", "NOT", "DISTINCT"});
   cursor_.accept_sequence({"NULLS", "DISTINCT"});
   skip_storage_parameters(cursor_);
   rewriter_.erase_range(cursor_.get_range_from(begin));

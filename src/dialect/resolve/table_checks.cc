@@ -35,10 +35,13 @@ void check_deferrable_clauses(const TokenCursor& cursor, Rewriter& rewriter, con
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
     if (!cursor.get_token(index).is("DEFERRABLE")) continue;
     const uint32_t begin = cursor.get_token(index - 1).is("NOT") ? index - 1 : index;
-    const auto precedes_clause = [&](const Constraint& key) { return key.references_range.end == begin; };
+    const auto precedes_clause = [&](const Constraint& key) {
+      return key.references_range.end == begin || (key.kind == ConstraintKind::kUnique && begin == index &&
+                                                   key.range.begin < index && index < key.range.end);
+    };
     if (std::ranges::any_of(table.constraints, precedes_clause)) continue;
     if (begin == index)
-      cursor.throw_error(index, sqlstate::kSyntaxError, "DEFERRABLE must directly follow a foreign key");
+      cursor.throw_error(index, sqlstate::kSyntaxError, "DEFERRABLE must directly follow a foreign or unique key");
     rewriter.erase_range({begin, index + (cursor.get_token(index + 1).is("INITIALLY") ? 3 : 1)});
   }
 }

@@ -19,6 +19,7 @@
 #include "dialect/types/network_address.h"
 #include "dialect/functions/locale_collations.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/resolve/key_options.h"
 
 namespace quorate::sql {
 namespace {
@@ -207,6 +208,7 @@ bool needs_exact_form(const DeclaredType& type) {
 // The type of the column that CREATE TABLE AS makes for a result column.
 DeclaredType choose_column_type(const ValueType& result) {
   DeclaredType type = result.declared;
+  if (type.type == Type::kName || type.type == Type::kNameArray) type = {type.type == Type::kName ? Type::kText : Type::kTextArray};
   // A CHAR needs its length for the padding.
   if (type.type != Type::kChar) {
     type.length = result.modifier.length;
@@ -232,9 +234,11 @@ void Resolver::translate_create_table() {
   const TableReference name = parse_new_name();
   if (precedes_table_query(cursor_)) return translate_create_table_as(name.name);
   TableDefinition table = parser_.parse_table_definition();
+  const uint32_t elements_end = cursor_.get_index();
   rewriter_.erase_range(skip_storage_parameters(cursor_));
   if (cursor_.peek_token().is_any({"PARTITION", "INHERITS"}))
     cursor_.throw_unsupported(cursor_.get_index(), "partitioning or inheritance");
+  translate_key_options(cursor_, rewriter_, table, elements_end);
   translate_columns(table, {name.name});
 }
 
@@ -302,6 +306,7 @@ void Resolver::translate_alter_table() {
   parser_.parse_table_element(table);
   cursor_.expect_end();
   const Table& existing_table = get_table(name);
+  translate_key_options(cursor_, rewriter_, table, cursor_.get_index());
   translate_columns(table, get_source(name));
   if (table.columns.empty()) return;
   if (is_in_primary_key(table, table.columns.front())) {

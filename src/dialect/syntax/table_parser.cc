@@ -106,8 +106,9 @@ void Parser::parse_generated_clause(ColumnDefinition& column) {
 // Parses a constraint of `column`, or of the table if it is null, or a clause that modifies the last one.
 bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* column) {
   if (cursor_.peek_token().is("DEFERRABLE") &&
-      (table.constraints.empty() || table.constraints.back().kind != ConstraintKind::kForeignKey)) {
-    cursor_.throw_unsupported(cursor_.get_index(), "DEFERRABLE on a constraint other than a foreign key");
+      (table.constraints.empty() || (table.constraints.back().kind != ConstraintKind::kForeignKey &&
+                                     table.constraints.back().kind != ConstraintKind::kUnique))) {
+    cursor_.throw_unsupported(cursor_.get_index(), "DEFERRABLE on a constraint other than a foreign or unique key");
   }
   if (cursor_.accept_sequence({"NOT", "DEFERRABLE", "INITIALLY", "DEFERRED"})) {
     cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kSyntaxError,
@@ -132,8 +133,7 @@ bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* co
     constraint.kind =
         cursor_.read_token().is("UNIQUE") ? ConstraintKind::kUnique : ConstraintKind::kPrimaryKey;
     if (constraint.kind == ConstraintKind::kPrimaryKey) cursor_.expect_token("KEY");
-    if (cursor_.accept_sequence({"NULLS", "NOT"}))
-      cursor_.throw_unsupported(cursor_.get_index() - 2, "NULLS NOT DISTINCT");
+    if (constraint.kind == ConstraintKind::kUnique) cursor_.accept_sequence({"NULLS", "NOT", "DISTINCT"});
     if (cursor_.accept_sequence({"NULLS", "DISTINCT"}))
       rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
     if (column == nullptr) constraint.columns = parse_key_columns();
@@ -155,6 +155,9 @@ std::vector<std::string> Parser::parse_key_columns() {
   parse_ordering_terms(terms);
   cursor_.accept_token("AUTOINCREMENT");
   cursor_.expect_token(")");
+  if (cursor_.get_token(terms.front().range.end).is("NULLS") ||
+      cursor_.get_token(terms.front().range.end + 1).is("NULLS"))
+    cursor_.throw_error(terms.front().range.end, sqlstate::kSyntaxError, "a key takes no NULLS FIRST or NULLS LAST");
   std::vector<std::string> names;
   names.reserve(terms.size());
   for (const Expression& term : terms) names.push_back(unquote_token(cursor_.get_token(term.range.begin)));

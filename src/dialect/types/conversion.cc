@@ -319,6 +319,7 @@ void convert_value(Value& value, const DeclaredType& type) {
     case Type::kInt8:
       return convert_to_integer(value, type.type);
     case Type::kText:
+    case Type::kName:
     case Type::kVarchar:
     case Type::kChar:
       return convert_to_text(value, type);

@@ -20,7 +20,7 @@ inline bool is_number_type(Type type) {
   return is_integer_type(type) || is_float_type(type) || type == Type::kNumeric;
 }
 inline bool is_text_type(Type type) {
-  return type == Type::kText || type == Type::kVarchar || type == Type::kChar;
+  return type == Type::kText || type == Type::kVarchar || type == Type::kChar || type == Type::kName;
 }
 inline bool is_json_type(Type type) {
   return type == Type::kJson || type == Type::kJsonb;

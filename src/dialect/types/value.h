@@ -14,6 +14,7 @@ enum class Type : uint32_t {
   kBoolean = 16,
   kBytea = 17,
   kSingleChar = 18,  // "char": one byte, stored as text.
+  kName = 19,  // Of the catalog's columns only.
   kInt8 = 20,
   kInt2 = 21,
   kInt4 = 23,
@@ -48,6 +49,7 @@ enum class Type : uint32_t {
   kBooleanArray = 1000,
   kByteaArray = 1001,
   kSingleCharArray = 1002,
+  kNameArray = 1003,
   kInt2Array = 1005,
   kInt4Array = 1007,
   kTextArray = 1009,

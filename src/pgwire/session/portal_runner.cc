@@ -157,6 +157,7 @@ void PortalRunner::start_open_queries(StatementKind next_kind) {
 
 sql::Statement PortalRunner::take_statement(Portal& portal) const {
   const PreparedStatement& prepared = *portal.statement;
+  if (!prepared.parsed.setting_changes.empty()) [[unlikely]] apply_setting_changes(context_, portal);
   sql::Statement statement{prepared.text,
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
@@ -169,6 +170,7 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
       statement.settings.push_back({std::move(name), std::move(value)});
     statement.settings.push_back({sql::kDatabaseSetting, context_.resources.database_name});
     statement.settings.push_back({sql::kTemporarySchemaSetting, context_.temporary_schema});
+    if (!prepared.parsed.setting_changes.empty()) statement.settings.push_back({sql::kAppliedChangesSetting, ""});
     statement.settings.push_back({sql::kProcessIdSetting, std::to_string(context_.cancel_key.process_id)});
   }
   // A query may write through a view.

@@ -135,6 +135,15 @@ void run_session_function(SessionContext& context, Portal& portal) {
                       call_function(context, portal, call.function, get_function_arguments(call, portal)));
 }
 
+void apply_setting_changes(SessionContext& context, Portal& portal) {
+  for (const sql::SessionFunctionDetails& call : portal.statement->parsed.setting_changes) {
+    const std::vector<sql::Value> arguments = get_function_arguments(call, portal);
+    if (const auto* name = std::get_if<std::string>(&arguments.front()); name != nullptr && sql::to_lower(*name).starts_with("quorate."))
+      throw SqlException(sqlstate::kFeatureNotSupported, fmt::format("set_config of {} must be alone in its statement", *name));
+    call_function(context, portal, call.function, arguments);
+  }
+}
+
 void send_warning(SessionContext& context, const char* sqlstate, std::string message) {
   append_error(context.get_output(), {sqlstate, std::move(message)}, Severity::kWarning);
 }

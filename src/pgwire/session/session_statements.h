@@ -25,6 +25,9 @@ std::vector<sql::Value> get_function_arguments(const sql::SessionFunctionDetails
 // Makes `value` the one row of the portal's session function.
 void set_function_result(Portal& portal, sql::Value value);
 
+// See ParsedStatement::setting_changes.
+void apply_setting_changes(SessionContext& context, Portal& portal);
+
 void send_warning(SessionContext& context, const char* sqlstate, std::string message);
 
 }  // namespace quorate::pgwire

@@ -9,12 +9,14 @@
 #include "dialect/functions/text.h"
 #include "dialect/types/record.h"
 #include "sql/virtual_table.h"
+#include "sql/schema/relation_size.h"
 
 namespace quorate::sql {
 namespace {
 
 CatalogContext make_catalog_context(TransactionContext& context) {
-  return {context.schema.get_catalog(), context.settings, context.user, context.role};
+  return {context.schema.get_catalog(), context.settings, context.user, context.role,
+ [&context](const CatalogRelation& relation) { return measure_relation(context, relation); }};
 }
 
 std::string format_declaration() {

@@ -97,6 +97,7 @@ std::string NameQualifier::qualify_names(const TextWithPath& statement) {
     if (has_schema) {
       const bool is_alias = fold_identifier(token) == "pg_temp" && !path.temporary_schema.empty();
       if (is_alias) edits.push_back({{index, index + 1}, path.temporary_schema});
+      is_temporary |= is_alias && cursor.get_token(keyword.end).is("VIEW");
       if (role == NameRole::kCreated && is_temporary && !is_alias)
         cursor.throw_error(index, sqlstate::kInvalidTableDefinition, "cannot create temporary relation in non-temporary schema");
     } else if (role == NameRole::kCreated) {

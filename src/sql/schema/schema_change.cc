@@ -19,6 +19,7 @@
 #include "sqlite/authorizer.h"
 #include "sql/schema/temporary_objects.h"
 #include "sql/schema/function_definition.h"
+#include "sql/writes/deferrable_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -161,6 +162,8 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
     set_constraint_timing(context, cursor);
     return tag;
   }
+  // The change may rename an index. One that copies rows reports keys itself.
+  check_reported_keys(context, /*includes_deferred=*/true);
   context.connection.run_as_ddl([&] {
     context.rows.begin_statement();
     context.schema.get_store().adopt_objects();
@@ -196,6 +199,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
     complete_temporary_object(context, plan, first_oid);
     context.rows.end_statement();
   });
+  check_reported_keys(context, /*includes_deferred=*/true);
   return tag;
 }
 

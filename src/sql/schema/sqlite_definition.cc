@@ -14,6 +14,7 @@
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_storage.h"
 #include "sql/writes/reference_check.h"
+#include "sql/schema/table_constraints.h"
 
 namespace quorate::sql {
 namespace {
@@ -88,6 +89,7 @@ bool create_object(TransactionContext& context, StatementPlan& plan) {
   if (!context.inputs.is_import()) check_column_names(context, created, plan.get_text());
   if (created.type == "table") {
     if (!context.inputs.is_import()) check_foreign_keys(context, created.name);
+    check_keys_differ(load_stored_table(context, created.name));
     context.rows.check_new_table(created.name);
   }
   return true;

@@ -10,6 +10,7 @@
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_storage.h"
 #include "sql/writes/reference_check.h"
+#include "sql/writes/deferrable_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -90,6 +91,16 @@ StoredConstraint translate_constraint(TransactionContext& context, const StoredT
   return constraint;
 }
 
+void check_keys_differ(const StoredTable& table) {
+  for (const StoredConstraint& key : table.constraints) {
+    const auto shares_index = [&](const StoredConstraint& other) {
+      return &other != &key && other.is_key() && std::ranges::equal(key.columns, other.columns, equals_ignoring_case);
+    };
+    if (key.is_key() && (key.is_deferrable || key.has_equal_nulls) && std::ranges::any_of(table.constraints, shares_index))
+      throw SqlException(sqlstate::kFeatureNotSupported, "a second key on the columns of a key with DEFERRABLE or NULLS NOT DISTINCT is not supported");
+  }
+}
+
 void add_constraint(TransactionContext& context, const std::string& table_name, std::string_view text,
                     bool is_valid) {
   StoredTable table = load_stored_table(context, table_name);
@@ -99,6 +110,7 @@ void add_constraint(TransactionContext& context, const std::string& table_name, 
     throw SqlException(sqlstate::kFeatureNotSupported,
                        "a primary key or a unique constraint cannot be marked NOT VALID");
   if (constraint.kind == ConstraintKind::kPrimaryKey) prepare_primary_key(context, table);
+  check_keys_differ(table);
   check_table_compiles(context, table, constraint);
   const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table.name).foreign_keys;
   write_stored_table(context, table);
@@ -113,7 +125,10 @@ void add_constraint(TransactionContext& context, const std::string& table_name, 
 
 void validate_constraint(TransactionContext& context, const std::string& table,
                          const StoredConstraint& constraint) {
-  if (constraint.is_key()) return;
+  if (constraint.is_key()) {
+    if (constraint.is_deferrable) check_no_duplicates(context, table, constraint);
+    return;
+  }
   const bool is_check = constraint.kind == ConstraintKind::kCheck;
   const auto is_constraint = [&](const ForeignKey& key) {
     return equals_ignoring_case(key.parent, constraint.referenced_table) &&

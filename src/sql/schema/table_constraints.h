@@ -41,5 +41,7 @@ std::vector<KeyReference> list_key_references(TransactionContext& context, const
 void release_unique_key(TransactionContext& context, const std::string& table,
                         std::span<const std::string> columns, bool is_primary, std::string_view change,
                         bool cascades);
+// Throws 0A000 if a key with options has the columns of another. SQLite would give both one index.
+void check_keys_differ(const StoredTable& table);
 
 }  // namespace quorate::sql

@@ -5,6 +5,7 @@
 #include "sql/schema/definition_support.h"
 #include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
+#include "sql/writes/deferrable_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -24,7 +25,7 @@ std::vector<KeyReference> list_deferrable_keys(TransactionContext& context, bool
     StoredTable table = parse_stored_table(object.sql);
     name_constraints(table, split_stored_name(context.schema, table.name).name);
     for (StoredConstraint& key : table.constraints) {
-      if (key.is_deferrable && key.is_deferred == is_deferred) keys.push_back({table.name, std::move(key)});
+      if (!key.is_key() && key.is_deferrable && key.is_deferred == is_deferred) keys.push_back({table.name, std::move(key)});
     }
   }
   return keys;
@@ -54,12 +55,14 @@ void set_constraint_timing(TransactionContext& context, TokenCursor& cursor) {
     }
   }
   ConstraintTiming& timing = context.constraint_timing;
-  if (is_all) timing = {.is_immediate_by_default = is_immediate};
+  if (is_all) timing = {.is_immediate_by_default = is_immediate, .is_deferred_by_default = !is_immediate};
+  context.has_deferred_keys |= !is_immediate;
   for (const std::string& name : names) timing.is_immediate_by_name[name] = is_immediate;
   check_immediate_keys(context);
 }
 
 void check_immediate_keys(TransactionContext& context) {
+  if (!context.reported_keys.empty()) [[unlikely]] check_reported_keys(context, /*includes_deferred=*/false);
   const ConstraintTiming& timing = context.constraint_timing;
   if ((!timing.is_immediate_by_default && timing.is_immediate_by_name.empty()) ||
       !has_deferred_violation(context))
