@@ -32,3 +32,18 @@ after each `ADD COLUMN`, which would otherwise rewrite the table.
 
 `ANALYZE` also visited tables in an order that followed `malloc_usable_size`. That is constant with jemalloc, which the server uses, but varied in the
 unit tests, with glibc. [A patch](../patches/sqlite/hash-table-size.patch) removes the dependency.
+
+## Functions and collations
+
+**A SQL function is inlined** by a lowering. So it needs no interpreter, an index can hold it, and the planner sees through it. A body that is one expression is substituted, unless an argument is volatile. Any other
+gets its arguments from an enclosing query, which gives PostgreSQL's rule that a column hides a parameter. The price is no recursion and no writes.
+
+**A locale's collation applies only to orderings,** like an enum's. Equality stays that of bytes, as in PostgreSQL, so no index depends on ICU.
+
+**The type `name` is real.** It was described as `text`, but node-postgres parses a `text[]` and leaves a `name[]` as a string, which Sequelize then splits itself.
+
+## What remains
+
+- A view or an index of a release up to e1da65a has no source, and `pg_dump` shows its translation. An inverse translator cannot be verified, because today's translation of the right source differs from the stored one.
+- `DROP DATABASE` is refused. Request IDs and jobs would outlive it, so a retry in the new database would get a result from the old one.
+- Domains, composite types, `currval`, `lastval`, `DO` and writes through simple views are refused.

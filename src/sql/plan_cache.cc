@@ -168,7 +168,8 @@ std::vector<Column> ProcedurePlan::describe_result(TransactionContext& context) 
   return compile_statement(context, statements_.size() - 1).get_translation().columns;
 }
 
-PlanCache::PlanCache(Schema& schema) : qualifier_(schema), statements_(kStatementCapacity), procedures_(kProcedureCapacity) {}
+PlanCache::PlanCache(Schema& schema)
+    : qualifier_(schema), statements_(kStatementCapacity), procedures_(kProcedureCapacity) {}
 
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,
                                                              const std::vector<Type>& declared_types) {

@@ -20,7 +20,8 @@ inline void check_accesses(TransactionContext& context, std::span<const Relation
   if (!context.needs_privilege_checks) [[likely]]
     return;
   for (const auto& [relation, privilege] : accesses)
-    check_grantee_privileges(context, privilege == kExecute ? ObjectKind::kFunction : ObjectKind::kTable, relation, privilege);
+    check_grantee_privileges(context, privilege == kExecute ? ObjectKind::kFunction : ObjectKind::kTable,
+                             relation, privilege);
 }
 
 }  // namespace quorate::sql

@@ -10,9 +10,9 @@
 #include "sql/schema/catalog_view.h"
 #include "sql/sequence_functions.h"
 #include "sql/writes/copy_loader.h"
+#include "sql/writes/deferrable_keys.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_error.h"
-#include "sql/writes/deferrable_keys.h"
 
 namespace quorate::sql {
 namespace {

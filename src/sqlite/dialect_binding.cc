@@ -5,10 +5,10 @@
 #include "dialect/functions/collations.h"
 #include "dialect/functions/functions.h"
 #include "dialect/functions/key_casts.h"
+#include "dialect/functions/locale_collations.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/row_function_binding.h"
 #include "sqlite/sqlite_value.h"
-#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -123,8 +123,9 @@ const char* find_for_declared_types(const char* child_type, const char* parent_t
 int compare_in_locale(void* comparator, int left_size, const void* left, int right_size, const void* right) {
   const std::string_view left_text(static_cast<const char*>(left), left_size);
   const std::string_view right_text(static_cast<const char*>(right), right_size);
-  return comparator != nullptr ? static_cast<const LocaleComparator*>(comparator)->compare_texts(left_text, right_text)
-                               : left_text.compare(right_text);
+  return comparator != nullptr
+             ? static_cast<const LocaleComparator*>(comparator)->compare_texts(left_text, right_text)
+             : left_text.compare(right_text);
 }
 
 // SQLite calls it for a collation that the connection lacks.
@@ -134,7 +135,8 @@ void add_locale_collation(void* exception, sqlite3* handle, int /*encoding*/, co
     if (code == 0 && parse_locale_code(name, kLocaleMarkerPrefix) == 0) return;
     auto comparator = code != 0 ? std::make_unique<LocaleComparator>(code) : nullptr;
     if (sqlite3_create_collation_v2(handle, name, SQLITE_UTF8, comparator.get(), compare_in_locale,
-                                    [](void* owned) { delete static_cast<LocaleComparator*>(owned); }) != SQLITE_OK)
+                                    [](void* owned) { delete static_cast<LocaleComparator*>(owned); }) !=
+        SQLITE_OK)
       throw std::bad_alloc();
     std::ignore = comparator.release();
   } catch (...) {

@@ -170,7 +170,8 @@ def test_sequence_with_an_increment_is_unique_across_nodes(cluster, unique_name)
     "CALL {0}_add(); SAVEPOINT s; DELETE FROM {0}; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s"])
 def test_deferred_unique_key_is_checked_at_the_commit(connection, table, script):
     connection.execute(f"""
-        INSERT INTO {table} VALUES (1, 'a'); ALTER TABLE {table} ADD UNIQUE (value) DEFERRABLE INITIALLY DEFERRED;
+        INSERT INTO {table} VALUES (1, 'a');
+        ALTER TABLE {table} ADD UNIQUE (value) DEFERRABLE INITIALLY DEFERRED;
         CREATE PROCEDURE {table}_add() AS $$ INSERT INTO {table} VALUES (2, 'a') $$""")
     connection.execute("BEGIN")
     for statement in script.format(table).split("; "):
@@ -184,7 +185,8 @@ def test_deferred_unique_key_is_checked_at_the_commit(connection, table, script)
 
 
 def test_function_with_numbered_parameters(connection, unique_name):
-    connection.execute(f"CREATE FUNCTION {unique_name}(INT, INT) RETURNS INT LANGUAGE sql AS 'SELECT $1 - $2'")
+    connection.execute(f"CREATE FUNCTION {unique_name}(INT, INT) RETURNS INT "
+                       "LANGUAGE sql AS 'SELECT $1 - $2'")
     assert connection.execute(f"SELECT {unique_name}(%s, %s) * 2", [5, 3]).fetchone() == (4,)
 
 
@@ -195,7 +197,7 @@ def test_query_changes_settings_only_unconditionally(connection):
                       "SELECT current_setting('app.a'), set_config('app.a', 'z', false)"]:
         with expect_sqlstate("0A000"):
             connection.execute(statement)
-    assert connection.execute("SELECT current_setting('app.a'), current_setting('app.b')").fetchone() == ("x", "")
+    assert [connection.execute(f"SHOW app.{name}").fetchone()[0] for name in "ab"] == ["x", ""]
 
 
 def test_sizes_count_rows_overflow_pages_and_indexes(connection, table):
@@ -204,4 +206,5 @@ def test_sizes_count_rows_overflow_pages_and_indexes(connection, table):
     table_bytes, index_bytes, total_bytes = connection.execute(
         "SELECT pg_table_size(%(t)s), pg_indexes_size(%(t)s), pg_total_relation_size(%(t)s)",
         {"t": table}).fetchone()
-    assert 30e6 < table_bytes < 40e6 and 300e3 < index_bytes < 700e3 and total_bytes == table_bytes + index_bytes
+    assert 30e6 < table_bytes < 40e6 and 300e3 < index_bytes < 700e3
+    assert total_bytes == table_bytes + index_bytes

@@ -23,8 +23,20 @@ SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + "
     CREATE VIEW audit.all_events AS SELECT id FROM audit.events;
     COMMENT ON COLUMN users.email IS 'It''s unique';
     ALTER TABLE expenses DROP miles, ADD is_billed BOOLEAN DEFAULT false, ALTER is_billed SET DEFAULT true;
+    CREATE EXTENSION "uuid-ossp";
+    CREATE FUNCTION gross(net NUMERIC) RETURNS NUMERIC LANGUAGE sql IMMUTABLE AS 'SELECT net * 1.2';
+    CREATE FUNCTION people(m mood = 'sad') RETURNS SETOF users LANGUAGE sql AS 'SELECT * FROM users';
+    CREATE SEQUENCE tickets INCREMENT 10 MINVALUE 0 MAXVALUE 9999 CYCLE;
+    CREATE TABLE visits (id UUID DEFAULT uuid_generate_v4(), address INET UNIQUE NULLS NOT DISTINCT,
+                         moods mood[] DEFAULT '{sad}', name TEXT COLLATE "sv-x-icu",
+                         ticket INT DEFAULT nextval('tickets') UNIQUE DEFERRABLE CHECK (gross(ticket) >= 0));
+    INSERT INTO visits (address) VALUES ('10.0.0.1'), (NULL);
+    CREATE ROLE clerk; GRANT USAGE ON SCHEMA audit TO clerk; GRANT SELECT, UPDATE ON users TO clerk;
+    GRANT SELECT ON audit.events TO PUBLIC; GRANT USAGE ON tickets TO clerk;
+    ALTER TABLE visits OWNER TO clerk;
+    ALTER DEFAULT PRIVILEGES IN SCHEMA audit GRANT INSERT ON TABLES TO clerk;
 """
-TABLES = ["t", "users", "reports", "expenses", "rates", "audit.events", "report_totals"]
+TABLES = ["t", "users", "reports", "expenses", "rates", "audit.events", "report_totals", "visits", "people()"]
 
 
 @pytest.fixture(scope="module")
@@ -56,6 +68,15 @@ def read_tables(connection_string):
                 for table in TABLES]
 
 
+def read_privileges(connection_string):
+    with psycopg.connect(connection_string) as connection:
+        return connection.execute("""
+            SELECT table_name, grantee, privilege_type, has_schema_privilege('clerk', table_schema, 'USAGE'),
+                   has_sequence_privilege('clerk', 'tickets', 'USAGE'), (SELECT count(*) FROM pg_default_acl)
+            FROM information_schema.table_privileges
+            WHERE grantee <> 'admin' AND table_schema IN ('public', 'audit') ORDER BY 1, 2, 3""").fetchall()
+
+
 def copy_database(source, target):
     dump = subprocess.run([PROGRAM_DIRECTORY / "pg_dump", source], check=True, stdout=subprocess.PIPE).stdout
     subprocess.run(["psql", "--quiet", "--set=ON_ERROR_STOP=1", target], input=dump, check=True)
@@ -66,7 +87,8 @@ def test_sqlalchemy_reflects_the_same_tables(connection_strings):
     assert actual == expected
 
 
-@pytest.mark.parametrize("command", [r"\d reports", r"\d audit.events", r"\d users_pkey", r"\dT", r"\di"])
+@pytest.mark.parametrize("command", [r"\d reports", r"\d audit.events", r"\d users_pkey", r"\dT", r"\di",
+                                     r"\d tickets", r"\df gross", r"\ddp"])
 def test_psql_describes_the_same_objects(connection_strings, command):
     expected, actual = (subprocess.check_output(["psql", "--command", command, connection_string], text=True)
                         for connection_string in connection_strings)
@@ -79,13 +101,24 @@ def test_dump_restores_rows_keys_and_sequences(connection_strings, start_cluster
     source = connection_strings[source_index]
     target = (create_database(connection_strings[0]) if is_target_postgres
               else start_cluster("--layout", "1").nodes[0].connection_string)
+    if not is_target_postgres:
+        roles = subprocess.check_output([PROGRAM_DIRECTORY / "pg_dumpall", "--roles-only", "--dbname",
+                                         connection_strings[0]], text=True).replace("CREATE ROLE admin;", "")
+        subprocess.run(["psql", "--quiet", "--set=ON_ERROR_STOP=1", target], input=roles.encode(), check=True)
     copy_database(source, target)
+    assert read_privileges(target) == read_privileges(source)
     assert read_tables(target) == read_tables(source)
     assert reflect_tables(target) == reflect_tables(source)
     with psycopg.connect(target, autocommit=True) as connection:
         assert connection.execute("INSERT INTO audit.events DEFAULT VALUES RETURNING id > 2").fetchone()[0]
         with expect_sqlstate("23503"):
             connection.execute("INSERT INTO audit.events (user_id) VALUES (99)")
+
+
+@pytest.mark.parametrize("command", [r"\dt+", r"\di+", r"\dx", r"\dp", r"\du", r"\l+", r"\df+"])
+def test_psql_lists_objects(connection_strings, command):
+    arguments = ["psql", "--tuples-only", "--command", command, connection_strings[1]]
+    assert subprocess.check_output(arguments, text=True).strip()
 
 
 def test_execute_runs_a_prepared_statement(connection_strings):

@@ -19,12 +19,12 @@ STATEMENTS = [
     "SELECT extract(year FROM a), a IS DISTINCT FROM a, id IN (SELECT id FROM a) FROM b ORDER BY id, a",
     "SELECT substring(b FROM 1), position(b IN b), (SELECT max(id) FROM b) FROM a FOR UPDATE OF a",
     "WITH a AS (SELECT b || '!' AS b FROM a), c (x) AS (TABLE a) SELECT * FROM a, c, b",
-    "WITH RECURSIVE b (n) AS (SELECT id FROM a UNION SELECT n + 1 FROM b WHERE n % 5 > 0) SELECT sum(n) FROM b",
+    "WITH RECURSIVE b (n) AS (SELECT id FROM a UNION SELECT n + 1 FROM b WHERE n % 5 > 0) TABLE b",
     "SELECT * FROM (WITH b AS (SELECT 0) TABLE b) x, b, LATERAL (SELECT b FROM a) y, generate_series(1, 1)",
-    "INSERT INTO a (id) SELECT id FROM b ON CONFLICT (id) DO UPDATE SET id = a.id, b = a.b || '+' RETURNING b",
+    "INSERT INTO a (id) SELECT id FROM b ON CONFLICT (id) DO UPDATE SET id = a.id, b = a.b RETURNING b",
     "UPDATE b SET id = a.id, a = '2026-02-02' FROM a, v WHERE a.id = b.id RETURNING b.id",
     "WITH a AS (DELETE FROM b USING a WHERE a.id = b.id RETURNING b.id) INSERT INTO b TABLE a RETURNING id",
-    "SELECT nextval('s'), pg_get_serial_sequence('b', 'id'), 'public.b'::regclass::text, current_schema()::text",
+    "SELECT nextval('s'), pg_get_serial_sequence('b', 'id'), 'public.b'::regclass::text, current_schema",
     "SELECT enum_first(NULL::mood)::text, enum_last(CAST(NULL AS mood))::text",
     "SELECT relname::text FROM pg_class WHERE relname IN ('a', 'b') AND pg_table_is_visible(oid) ORDER BY 1",
     "ALTER TABLE b ADD IF NOT EXISTS extra mood", "COMMENT ON COLUMN b.id IS 'x'",
@@ -97,7 +97,7 @@ def test_ordinary_user_changes_only_its_temporary_tables(cluster, connection, ta
         with user.cursor().copy("COPY staged FROM STDIN") as copy:
             copy.write_row([5])
         assert user.execute("TABLE staged").fetchall() == [(5,)]
-        for statement in [f"CREATE TEMP TABLE copied AS TABLE {table}", f"CREATE TEMP VIEW v AS TABLE {table}",
+        for statement in [f"CREATE TEMP TABLE t AS TABLE {table}", f"CREATE TEMP VIEW v AS TABLE {table}",
                           f"DROP TABLE staged, {table}", "CREATE TABLE permanent AS TABLE staged",
                           f"CREATE TEMP TABLE child (id INT REFERENCES {table})"]:
             with expect_sqlstate("42501"):

@@ -1,4 +1,4 @@
-"""Each framework migrates an empty database and runs a small ledger, and prints what it does on PostgreSQL."""
+"""Each framework migrates an empty database and runs a small ledger, with the output of PostgreSQL."""
 
 import os
 import shutil

@@ -217,7 +217,9 @@ const CatalogEnum* Catalog::find_enum(int64_t oid) const {
 
 QualifiedName Catalog::split_name(const std::string& stored_name) const {
   const auto [schema, name] = split_once(stored_name, '.');
-  return !name.empty() && find_by_name(schemas_, schema) != nullptr ? QualifiedName{std::string(schema), std::string(name)} : QualifiedName{.name = stored_name};
+  return !name.empty() && find_by_name(schemas_, schema) != nullptr
+             ? QualifiedName{std::string(schema), std::string(name)}
+             : QualifiedName{.name = stored_name};
 }
 
 std::string Catalog::get_user_name(int64_t oid) const {

@@ -7,15 +7,15 @@
 #include "dialect/catalog/definition_text.h"
 #include "dialect/catalog/object_references.h"
 #include "dialect/catalog/privileges.h"
+#include "dialect/catalog/sql_function.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/signatures/signature.h"
 #include "dialect/syntax/identifiers.h"
-#include "dialect/types/conversion.h"
 #include "dialect/syntax/search_path.h"
-#include "dialect/catalog/sql_function.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -97,7 +97,8 @@ void normalize_types(Context context, SqlFunction& function) {
   const auto normalize_type = [&](std::string& sql) {
     for (const Type kind : {kRegType, kRegClass}) {
       // The names in a function are in `public`, whatever the search path.
-      const std::optional<int64_t> oid = sql.empty() ? std::nullopt : find_object_oid({context.catalog}, kind, sql);
+      const std::optional<int64_t> oid =
+          sql.empty() ? std::nullopt : find_object_oid({context.catalog}, kind, sql);
       if (oid) return void(sql = format_object_name(context, kind, *oid));
     }
   };
@@ -109,7 +110,8 @@ void normalize_types(Context context, SqlFunction& function) {
 
 std::optional<SqlFunction> find_function(Context context, Value& oid) {
   const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(oid));
-  return entry != nullptr && entry->kind == ObjectKind::kFunction ? std::optional(parse_sql_function(*entry)) : std::nullopt;
+  return entry != nullptr && entry->kind == ObjectKind::kFunction ? std::optional(parse_sql_function(*entry))
+                                                                  : std::nullopt;
 }
 
 Value get_function_result(Context context, Arguments arguments) {
@@ -161,7 +163,8 @@ Value check_visibility(Context context, Arguments arguments) {
   if (relation != nullptr) return int64_t{context.find_visible_relation(relation->name.name) == relation};
   const CatalogEntry* entry = context.catalog.find_entry(oid % kEnumArrayOffset);
   if (entry == nullptr) return {};
-  return int64_t{std::ranges::count(context.list_search_schemas(), context.catalog.split_name(entry->name).schema) != 0};
+  return int64_t{
+      std::ranges::count(context.list_search_schemas(), context.catalog.split_name(entry->name).schema) != 0};
 }
 
 Value get_user_name(Context context, Arguments arguments) {
@@ -204,12 +207,15 @@ Value get_current_schema(Context context, Arguments /*arguments*/) {
 
 Value get_temporary_schema_oid(Context context, Arguments /*arguments*/) {
   const std::vector<std::string> names = context.list_search_schemas();
-  return !names.empty() && is_temporary_name(names.front()) ? find_by_name(context.catalog.get_schemas(), names.front())->oid : 0;
+  return !names.empty() && is_temporary_name(names.front())
+             ? find_by_name(context.catalog.get_schemas(), names.front())->oid
+             : 0;
 }
 
 Value check_other_temporary_schema(Context context, Arguments arguments) {
   const CatalogEntry* schema = context.catalog.find_entry(get_integer_argument(arguments[0]));
-  return int64_t{schema != nullptr && schema->kind == ObjectKind::kSchema && is_temporary_name(schema->name) &&
+  return int64_t{schema != nullptr && schema->kind == ObjectKind::kSchema &&
+                 is_temporary_name(schema->name) &&
                  get_temporary_schema_oid(context, {}) != Value(schema->oid)};
 }
 
@@ -274,13 +280,15 @@ Value get_relation_size(Context context, Arguments arguments) {
   const CatalogRelation* relation = context.catalog.find_relation(get_oid(context, arguments[0]));
   if (relation == nullptr) return {};
   int64_t byte_count = includes_own_pages ? context.measure_relation(*relation) : 0;
-  for (const CatalogRelation* index : relation->indexes) byte_count += includes_indexes ? context.measure_relation(*index) : 0;
+  for (const CatalogRelation* index : relation->indexes)
+    byte_count += includes_indexes ? context.measure_relation(*index) : 0;
   return byte_count;
 }
 
 Value get_database_size(Context context, Arguments /*arguments*/) {
   int64_t byte_count = 0;
-  for (const CatalogRelation& relation : context.catalog.get_relations()) byte_count += context.measure_relation(relation);
+  for (const CatalogRelation& relation : context.catalog.get_relations())
+    byte_count += context.measure_relation(relation);
   return byte_count;
 }
 
@@ -291,7 +299,8 @@ Value format_size(Context /*context*/, Arguments arguments) {
   if (byte_count > -kLimit && byte_count < kLimit) return fmt::format("{} bytes", byte_count);
   int64_t half_count = byte_count / 512;
   std::string_view prefixes = "kMGTP";
-  for (; prefixes.size() > 1 && std::abs(half_count) >= 2 * kLimit - 1; half_count /= 1024) prefixes.remove_prefix(1);
+  for (; prefixes.size() > 1 && std::abs(half_count) >= 2 * kLimit - 1; half_count /= 1024)
+    prefixes.remove_prefix(1);
   return fmt::format("{} {}B", (half_count + (half_count < 0 ? -1 : 1)) / 2, prefixes.front());
 }
 
@@ -304,7 +313,8 @@ Value get_setting(Context context, Arguments arguments) {
 }
 
 Value get_changed_setting(Context context, Arguments arguments) {
-  if (context.find_setting(kAppliedChangesSetting) != nullptr) return get_setting(context, arguments.first(1));
+  if (context.find_setting(kAppliedChangesSetting) != nullptr)
+    return get_setting(context, arguments.first(1));
   throw SqlException(
       sqlstate::kFeatureNotSupported,
       "set_config must be an item of a SELECT without FROM, with literals or parameters as arguments");

@@ -2,14 +2,14 @@
 #include <fmt/ranges.h>
 
 #include "dialect/catalog/extensions.h"
+#include "dialect/catalog/object_references.h"
 #include "dialect/catalog/privileges.h"
+#include "dialect/catalog/sql_function.h"
 #include "dialect/catalog/type_catalog.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/network_address.h"
-#include "dialect/functions/locale_collations.h"
-#include "dialect/catalog/sql_function.h"
-#include "dialect/catalog/object_references.h"
 
 namespace quorate::sql {
 namespace {
@@ -87,7 +87,8 @@ void add_collations(const CatalogContext& context, SystemRows& rows) {
   std::map<int64_t, std::string> names = {{kDefaultCollationOid, "default"}, {kCCollationOid, "C"}};
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
     for (const CatalogColumn& column : relation.columns) {
-      if (const LocaleCode code = get_locale_code(column.collation)) names[get_collation_oid(column)] = format_collation_name(code);
+      if (const LocaleCode code = get_locale_code(column.collation))
+        names[get_collation_oid(column)] = format_collation_name(code);
     }
   }
   for (const auto& [oid, name] : names) {
@@ -95,7 +96,9 @@ void add_collations(const CatalogContext& context, SystemRows& rows) {
                   {"collname", name},
                   {"collnamespace", kCatalogSchemaOid},
                   {"collowner", kAdminOid},
-                  {"collprovider", oid == kCCollationOid ? 'c' : oid == kDefaultCollationOid ? 'd' : 'i'},
+                  {"collprovider", oid == kCCollationOid         ? 'c'
+                                   : oid == kDefaultCollationOid ? 'd'
+                                                                 : 'i'},
                   {"collisdeterministic", true},
                   {"collencoding", -1}});
   }
@@ -104,13 +107,16 @@ void add_collations(const CatalogContext& context, SystemRows& rows) {
 void add_functions(const CatalogContext& context, SystemRows& rows) {
   const auto get_oid = [&](const std::string& type_sql) {
     constexpr auto kRecordOid = static_cast<int64_t>(Type::kRecord);
-    return type_sql.empty() ? kRecordOid : find_object_oid({context.catalog}, Type::kRegType, type_sql).value_or(kRecordOid);
+    return type_sql.empty()
+               ? kRecordOid
+               : find_object_oid({context.catalog}, Type::kRegType, type_sql).value_or(kRecordOid);
   };
   for (const CatalogEntry& entry : context.catalog.list_entries(ObjectKind::kFunction)) {
     const SqlFunction function = parse_sql_function(entry);
     const QualifiedName name = context.catalog.split_name(entry.name);
     std::vector<int64_t> types;
-    std::ranges::transform(function.parameters, std::back_inserter(types), get_oid, &FunctionParameter::type_sql);
+    std::ranges::transform(function.parameters, std::back_inserter(types), get_oid,
+                           &FunctionParameter::type_sql);
     rows.add_row({{"oid", entry.oid},
                   {"proname", name.name},
                   {"pronamespace", context.catalog.get_schema_oid(name)},

@@ -4,12 +4,12 @@
 
 #include "dialect/catalog/enums.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/resolve/scope.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
-#include "dialect/resolve/scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -141,8 +141,10 @@ std::string qualify_default(const Catalog& catalog, const std::string& text) {
     if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is("nextval")) {
       if (const CatalogRelation* sequence = catalog.find_relation(parse_relation_name(unquote_token(token))))
         edits.push_back({{index, index + 1}, quote_literal(sequence->name.format_text(true))});
-    } else if (token.is_identifier() && cursor.get_token(index + 1).is("(") && !cursor.get_token(index - 1).is(".")) {
-      if (find_by_name(functions, unquote_token(token)) != nullptr || token.is_any({"uuid_generate_v4", "uuid_nil", "digest", "hmac", "gen_random_bytes"}))
+    } else if (token.is_identifier() && cursor.get_token(index + 1).is("(") &&
+               !cursor.get_token(index - 1).is(".")) {
+      if (find_by_name(functions, unquote_token(token)) != nullptr ||
+          token.is_any({"uuid_generate_v4", "uuid_nil", "digest", "hmac", "gen_random_bytes"}))
         edits.push_back({{index, index + 1}, fmt::format("public.{}", token.text)});
     } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") &&
                !cursor.get_token(index + 1).is(".")) {
@@ -162,7 +164,8 @@ std::string format_constraint(const CatalogConstraint& constraint, bool is_prett
     return format_foreign_key(constraint, qualifies_public).append(validity);
   if (definition.is_key()) {
     return fmt::format("{}{} ({}){}", definition.kind == ConstraintKind::kUnique ? "UNIQUE" : "PRIMARY KEY",
-                       definition.has_equal_nulls ? kEqualNullsClause : "", format_identifiers(definition.columns), definition.format_timing());
+                       definition.has_equal_nulls ? kEqualNullsClause : "",
+                       format_identifiers(definition.columns), definition.format_timing());
   }
   const std::string condition = normalize_expression(
       constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source);

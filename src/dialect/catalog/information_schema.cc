@@ -5,9 +5,9 @@
 #include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/type_catalog.h"
-#include "dialect/types/conversion.h"
 #include "dialect/functions/locale_collations.h"
 #include "dialect/syntax/search_path.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -19,7 +19,8 @@ const char* format_flag(bool flag) {
 }
 
 bool is_of_other_session(const CatalogContext& context, const CatalogRelation& relation) {
-  return is_temporary_name(relation.name.schema) && context.find_visible_relation(relation.name.name) != &relation;
+  return is_temporary_name(relation.name.schema) &&
+         context.find_visible_relation(relation.name.name) != &relation;
 }
 
 void set_table_name(const CatalogContext& context, const CatalogRelation& table, SystemRows& rows) {
@@ -48,7 +49,9 @@ void add_tables(const CatalogContext& context, SystemRows& rows) {
     if (table.entry.kind != kTable && table.entry.kind != kView) continue;
     if (is_of_other_session(context, table)) continue;
     const bool is_table = table.entry.kind == kTable;
-    rows.add_row({{"table_type", is_temporary_name(table.name.schema) ? "LOCAL TEMPORARY" : is_table ? "BASE TABLE" : "VIEW"},
+    rows.add_row({{"table_type", is_temporary_name(table.name.schema) ? "LOCAL TEMPORARY"
+                                 : is_table                           ? "BASE TABLE"
+                                                                      : "VIEW"},
                   {"is_insertable_into", format_flag(is_table)},
                   {"is_typed", "NO"}});
     set_table_name(context, table, rows);
@@ -152,8 +155,10 @@ void add_columns(const CatalogContext& context, SystemRows& rows) {
                     {"is_generated", is_generated ? "ALWAYS" : "NEVER"},
                     {"is_updatable", format_flag(table.entry.kind == kTable)}});
       if (column.identity != '\0') set_identity(context, column, rows);
-      if (const LocaleCode code = get_locale_code(column.collation); column.collation != TextCollation::kDefault)
-        rows.set_fields({{"collation_schema", "pg_catalog"}, {"collation_name", code != 0 ? format_collation_name(code) : "C"}});
+      if (const LocaleCode code = get_locale_code(column.collation);
+          column.collation != TextCollation::kDefault)
+        rows.set_fields({{"collation_schema", "pg_catalog"},
+                         {"collation_name", code != 0 ? format_collation_name(code) : "C"}});
       set_table_name(context, table, rows);
       set_column_type(context, column.type, rows);
     }

@@ -76,15 +76,19 @@ std::optional<int64_t> find_object_oid(const CatalogContext& context, Type type,
   const QualifiedName name = read_qualified_name(cursor);
   if (type == Type::kRegType) {
     std::optional<int64_t> oid;
-    for (const std::string& schema : name.schema.empty() ? context.list_search_schemas() : std::vector<std::string>()) {
-      if (!oid && parse_written_type(text).type == Type::kUnknown) oid = find_type_oid(context.catalog, {schema, name.name}, text);
+    for (const std::string& schema :
+         name.schema.empty() ? context.list_search_schemas() : std::vector<std::string>()) {
+      if (!oid && parse_written_type(text).type == Type::kUnknown)
+        oid = find_type_oid(context.catalog, {schema, name.name}, text);
     }
     return oid ? oid : find_type_oid(context.catalog, name, text);
   }
   if (type != Type::kRegProcedure && !cursor.is_at_end())
     throw SqlException(sqlstate::kInvalidName, "invalid name syntax");
   if (type == Type::kRegClass) {
-    if (const CatalogRelation* relation = name.schema.empty() ? context.find_visible_relation(name.name) : context.catalog.find_relation(name.get_stored_name()))
+    if (const CatalogRelation* relation = name.schema.empty()
+                                              ? context.find_visible_relation(name.name)
+                                              : context.catalog.find_relation(name.get_stored_name()))
       return relation->entry.oid;
     const SystemTable* table = find_system_table(name.schema, name.name);
     return table != nullptr ? std::optional(table->oid) : std::nullopt;
@@ -115,7 +119,9 @@ std::string format_object_name(const CatalogContext& context, Type type, int64_t
   }
   if (type == Type::kRegClass) {
     if (const CatalogRelation* relation = context.catalog.find_relation(oid))
-      return context.find_visible_relation(relation->name.name) == relation ? format_identifier(relation->name.name) : relation->name.format_text(/*qualifies_public=*/true);
+      return context.find_visible_relation(relation->name.name) == relation
+                 ? format_identifier(relation->name.name)
+                 : relation->name.format_text(/*qualifies_public=*/true);
     const std::span<const SystemTable> tables = get_system_tables();
     const auto table = std::ranges::find(tables, oid, &SystemTable::oid);
     return table != tables.end() ? std::string(table->name) : std::to_string(oid);

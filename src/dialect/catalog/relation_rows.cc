@@ -2,16 +2,16 @@
 #include <fmt/ranges.h>
 
 #include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/object_references.h"
 #include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/catalog/sql_function.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/resolve/scope.h"
+#include "dialect/syntax/search_path.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
-#include "dialect/syntax/search_path.h"
-#include "dialect/catalog/sql_function.h"
-#include "dialect/catalog/object_references.h"
 
 namespace quorate::sql {
 namespace {
@@ -184,7 +184,7 @@ void add_indexes(const CatalogContext& context, SystemRows& rows) {
                   {"indisunique", index.is_unique},
                   {"indisprimary", index.is_primary},
                   {"indimmediate", !index.is_deferrable},
-{"indnullsnotdistinct", index.index.has_equal_nulls},
+                  {"indnullsnotdistinct", index.index.has_equal_nulls},
                   {"indisvalid", true},
                   {"indisready", true},
                   {"indislive", true},
@@ -301,7 +301,8 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
   }
   for (const CatalogEntry& function : context.catalog.list_entries(kFunction)) {
     const std::string result = parse_sql_function(function).result_sql;
-    if (result.empty() || parse_written_type(result).type != Type::kUnknown || result.ends_with(']')) continue;
+    if (result.empty() || parse_written_type(result).type != Type::kUnknown || result.ends_with(']'))
+      continue;
     if (const std::optional<int64_t> oid = find_object_oid({context.catalog}, Type::kRegClass, result))
       add_dependency("pg_proc", function.oid, "pg_class", *oid, 0, 'n');
   }

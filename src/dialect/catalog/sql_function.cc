@@ -18,7 +18,8 @@ std::vector<FunctionParameter> read_parameters(TokenCursor& cursor) {
   while (!cursor.accept_token(")")) {
     if (!parameters.empty()) cursor.expect_token(",");
     if (cursor.peek_token().is_any({"OUT", "INOUT", "VARIADIC"}))
-      cursor.throw_unsupported(cursor.get_index(), "this mode of a parameter", "Use RETURNS TABLE, or an array.");
+      cursor.throw_unsupported(cursor.get_index(), "this mode of a parameter",
+                               "Use RETURNS TABLE, or an array.");
     cursor.accept_token("IN");
     TokenRange range = skip_terms_until(cursor, {",", "DEFAULT", "="});
     if (range.is_empty()) cursor.throw_syntax_error();
@@ -27,7 +28,8 @@ std::vector<FunctionParameter> read_parameters(TokenCursor& cursor) {
         parse_written_type(cursor.get_text(range)).type == Type::kUnknown)
       parameter.name = fold_identifier(cursor.get_token(range.begin++));
     parameter.type_sql = cursor.get_text(range);
-    if (cursor.accept_any({"DEFAULT", "="})) parameter.default_sql = cursor.get_text(skip_terms_until(cursor, {","}));
+    if (cursor.accept_any({"DEFAULT", "="}))
+      parameter.default_sql = cursor.get_text(skip_terms_until(cursor, {","}));
   }
   return parameters;
 }
@@ -40,11 +42,12 @@ void read_result_type(TokenCursor& cursor, SqlFunction& function) {
     return;
   }
   if (cursor.peek_token().is_any({"void", "trigger", "record"}))
-    cursor.throw_unsupported(cursor.get_index(), fmt::format("a function that returns {}", cursor.peek_token().text),
+    cursor.throw_unsupported(cursor.get_index(),
+                             fmt::format("a function that returns {}", cursor.peek_token().text),
                              "Use a procedure, a trigger with a body, or RETURNS TABLE.");
   function.result_sql = cursor.get_text(skip_terms_until(
-      cursor, {"AS", "RETURN", "BEGIN", "LANGUAGE", "IMMUTABLE", "STABLE", "VOLATILE", "STRICT", "CALLED", "RETURNS", "SECURITY",
-               "PARALLEL", "COST", "ROWS", "SET", "LEAKPROOF"}));
+      cursor, {"AS", "RETURN", "BEGIN", "LANGUAGE", "IMMUTABLE", "STABLE", "VOLATILE", "STRICT", "CALLED",
+               "RETURNS", "SECURITY", "PARALLEL", "COST", "ROWS", "SET", "LEAKPROOF"}));
 }
 
 void read_option(TokenCursor& cursor, SqlFunction& function) {
@@ -54,16 +57,19 @@ void read_option(TokenCursor& cursor, SqlFunction& function) {
     function.body = fmt::format("SELECT {}", cursor.get_text(skip_terms_until(cursor, {})));
   } else if (cursor.accept_token("LANGUAGE")) {
     if (const std::string language = to_lower(cursor.read_name()); language != "sql")
-      cursor.throw_unsupported(cursor.get_index() - 1, "the language " + language, "Use LANGUAGE sql, or a procedure.");
+      cursor.throw_unsupported(cursor.get_index() - 1, "the language " + language,
+                               "Use LANGUAGE sql, or a procedure.");
   } else if (cursor.peek_token().is_any({"IMMUTABLE", "STABLE", "VOLATILE"})) {
     function.volatility = to_lower(cursor.read_token().text).front();
-  } else if (cursor.accept_token("STRICT") || cursor.accept_sequence({"RETURNS", "NULL", "ON", "NULL", "INPUT"})) {
+  } else if (cursor.accept_token("STRICT") ||
+             cursor.accept_sequence({"RETURNS", "NULL", "ON", "NULL", "INPUT"})) {
     function.is_strict = true;
   } else if (cursor.accept_any({"PARALLEL", "COST", "ROWS"})) {
     cursor.read_token();
   } else if (!cursor.accept_token("LEAKPROOF") && !cursor.accept_sequence({"SECURITY", "INVOKER"}) &&
              !cursor.accept_sequence({"CALLED", "ON", "NULL", "INPUT"})) {
-    if (!cursor.peek_token().is_any({"SECURITY", "SET", "BEGIN", "WINDOW", "SUPPORT"})) cursor.throw_syntax_error();
+    if (!cursor.peek_token().is_any({"SECURITY", "SET", "BEGIN", "WINDOW", "SUPPORT"}))
+      cursor.throw_syntax_error();
     cursor.throw_unsupported(cursor.get_index(), "this option of a function");
   }
 }
@@ -82,7 +88,8 @@ SqlFunction parse_sql_function(TokenCursor& cursor) {
       parsed.body_size < function.query.size())
     cursor.throw_unsupported(0, "a function that is not one query", "Use a procedure.");
   if (parsed.parameter_count > function.parameters.size())
-    throw SqlException(sqlstate::kUndefinedParameter, fmt::format("there is no parameter ${}", parsed.parameter_count));
+    throw SqlException(sqlstate::kUndefinedParameter,
+                       fmt::format("there is no parameter ${}", parsed.parameter_count));
   return function;
 }
 
@@ -94,14 +101,16 @@ SqlFunction parse_sql_function(const CatalogEntry& entry) {
 std::string format_parameters(std::span<const FunctionParameter> parameters, bool has_defaults) {
   std::vector<std::string> items;
   for (const auto& [name, type_sql, default_sql] : parameters) {
-    std::string& item = items.emplace_back(name.empty() ? type_sql : format_identifier(name) + " " + type_sql);
+    std::string& item =
+        items.emplace_back(name.empty() ? type_sql : format_identifier(name) + " " + type_sql);
     if (has_defaults && !default_sql.empty()) item += " DEFAULT " + default_sql;
   }
   return fmt::to_string(fmt::join(items, ", "));
 }
 
 std::string format_result_type(const SqlFunction& function) {
-  if (!function.result_columns.empty()) return fmt::format("TABLE({})", format_parameters(function.result_columns, false));
+  if (!function.result_columns.empty())
+    return fmt::format("TABLE({})", format_parameters(function.result_columns, false));
   return (function.returns_set ? "SETOF " : "") + function.result_sql;
 }
 

@@ -1,4 +1,5 @@
-// A function in the language SQL. Its entry's source is its CREATE FUNCTION statement from the parameter list on.
+// A function in the language SQL. Its entry's source is its CREATE FUNCTION statement from the parameter list
+// on.
 #pragma once
 
 #include "dialect/catalog/catalog_entry.h"
@@ -23,7 +24,8 @@ struct SqlFunction {
   std::string query;      // The one statement of `body`.
 };
 
-// `cursor` is at the parameter list. Throws SqlException, with 0A000 for a function that is more than one query.
+// `cursor` is at the parameter list. Throws SqlException, with 0A000 for a function that is more than one
+// query.
 SqlFunction parse_sql_function(TokenCursor& cursor);
 SqlFunction parse_sql_function(const CatalogEntry& entry);
 

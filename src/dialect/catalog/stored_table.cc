@@ -89,13 +89,15 @@ void read_key(TokenCursor& cursor, StoredConstraint& key, StoredColumn* column) 
   if (is_primary) cursor.expect_token("KEY");
   key.kind = is_primary ? ConstraintKind::kPrimaryKey : ConstraintKind::kUnique;
   key.sql = is_primary ? "PRIMARY KEY " : "UNIQUE ";
-  key.has_equal_nulls = !cursor.accept_sequence({"NULLS", "DISTINCT"}) && cursor.accept_sequence({"NULLS", "NOT", "DISTINCT"});
+  key.has_equal_nulls =
+      !cursor.accept_sequence({"NULLS", "DISTINCT"}) && cursor.accept_sequence({"NULLS", "NOT", "DISTINCT"});
   if (column == nullptr) {
     const uint32_t begin = cursor.get_index();
     key.columns = read_key_columns(cursor);
     key.sql += get_marked_text(cursor, cursor.get_range_from(begin));
     // See patches/sqlite/unique-key-options.patch.
-    if (cursor.get_token(begin + 2).is("NULLS")) (cursor.get_token(begin + 3).is("FIRST") ? key.has_equal_nulls : key.is_deferrable) = true;
+    if (cursor.get_token(begin + 2).is("NULLS"))
+      (cursor.get_token(begin + 3).is("FIRST") ? key.has_equal_nulls : key.is_deferrable) = true;
     key.is_deferred = key.sql.ends_with(kDeferredKeyComment);
     key.sql += read_conflict_clause(cursor);
     return;

@@ -6,8 +6,8 @@
 #include "base/check.h"
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
-#include "dialect/types/conversion.h"
 #include "dialect/syntax/search_path.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -22,7 +22,8 @@ Type find_internal_type(std::string_view name) {
 }
 
 bool is_name_column(std::string_view column) {
-  return column != "name" && (column.ends_with("name") || column.ends_with("_schema") || column == "enumlabel");
+  return column != "name" &&
+         (column.ends_with("name") || column.ends_with("_schema") || column == "enumlabel");
 }
 
 std::vector<SystemTable> make_system_tables() {
@@ -35,7 +36,9 @@ std::vector<SystemTable> make_system_tables() {
     SystemTable& table = tables.emplace_back(name, oid, Table(), sources[name]);
     for (const std::string& column : std::vector<std::string>(absl::StrSplit(std::string(columns), ' '))) {
       const auto [column_name, type_name] = split_once(column, ':');
-      table.table.columns.push_back({std::string(column_name), {type_name.empty() && is_name_column(column_name) ? Type::kName : find_internal_type(type_name)}});
+      table.table.columns.push_back(
+          {std::string(column_name),
+           {type_name.empty() && is_name_column(column_name) ? Type::kName : find_internal_type(type_name)}});
     }
     table.table.columns.push_back({.name = "tableoid", .type = {Type::kOid}, .is_hidden = true});
     QUORATE_CHECK(table.table.columns.size() <= kMaxSystemColumnCount);
@@ -64,13 +67,16 @@ std::vector<std::string> CatalogContext::list_search_schemas() const {
   if (settings.empty()) return {std::string(kPublicSchema)};
   std::vector<std::string> names = parse_search_path(*find_setting("search_path"), user);
   if (const std::string* name = find_setting(kTemporarySchemaSetting)) names.insert(names.begin(), *name);
-  std::erase_if(names, [&](const std::string& name) { return find_by_name(catalog.get_schemas(), name) == nullptr; });
+  std::erase_if(
+      names, [&](const std::string& name) { return find_by_name(catalog.get_schemas(), name) == nullptr; });
   return names;
 }
 
 const CatalogRelation* CatalogContext::find_visible_relation(const std::string& name) const {
   for (const std::string& schema : list_search_schemas()) {
-    if (const CatalogRelation* relation = catalog.find_relation(QualifiedName{schema, name}.get_stored_name())) return relation;
+    if (const CatalogRelation* relation =
+            catalog.find_relation(QualifiedName{schema, name}.get_stored_name()))
+      return relation;
   }
   return nullptr;
 }

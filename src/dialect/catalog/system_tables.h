@@ -35,7 +35,8 @@ struct CatalogContext {
 struct SystemTableDeclaration {
   std::string_view name;  // With its schema, unless that is pg_catalog.
   int64_t oid;
-  std::string_view columns;  // Each is a name, and a colon and a pg_type.typname unless it is text or an object's name.
+  std::string_view
+      columns;  // Each is a name, and a colon and a pg_type.typname unless it is text or an object's name.
 };
 
 std::span<const SystemTableDeclaration> get_system_table_declarations();

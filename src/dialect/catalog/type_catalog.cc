@@ -1,7 +1,7 @@
 #include "dialect/catalog/type_catalog.h"
 
-#include "dialect/types/conversion.h"
 #include "dialect/functions/locale_collations.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {

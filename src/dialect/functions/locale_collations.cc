@@ -43,7 +43,8 @@ LocaleCode find_locale_code(std::string_view name) {
   static const RE2 kName("([a-z]{2,3})(?:-([a-z]{2}))?-x-icu");
   std::string letters(kRootLanguage);
   std::string region;
-  if (!equals_ignoring_case(name, "unicode") && !RE2::FullMatch(to_lower(name), kName, &letters, &region)) return 0;
+  if (!equals_ignoring_case(name, "unicode") && !RE2::FullMatch(to_lower(name), kName, &letters, &region))
+    return 0;
   letters.resize(kLanguageLetterCount);
   LocaleCode code = 0;
   for (int shift = 0; const char letter : letters + region) {
@@ -74,8 +75,9 @@ LocaleComparator::LocaleComparator(LocaleCode code) : collator_(nullptr, ucol_cl
 
 int LocaleComparator::compare_texts(std::string_view left, std::string_view right) const {
   UErrorCode status = U_ZERO_ERROR;
-  const UCollationResult order = ucol_strcollUTF8(collator_.get(), left.data(), static_cast<int32_t>(left.size()), right.data(),
-                                                  static_cast<int32_t>(right.size()), &status);
+  const UCollationResult order =
+      ucol_strcollUTF8(collator_.get(), left.data(), static_cast<int32_t>(left.size()), right.data(),
+                       static_cast<int32_t>(right.size()), &status);
   return order != UCOL_EQUAL ? order : left.compare(right);
 }
 

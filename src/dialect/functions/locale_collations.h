@@ -14,8 +14,8 @@ namespace quorate::sql {
 // A language and an optional region, packed into 25 bits. 0 stands for none.
 using LocaleCode = uint32_t;
 
-// Each starts the name of a collation of SQLite, which ends in a LocaleCode. The first compares bytes, and only
-// marks a column. The second has the locale's order.
+// Each starts the name of a collation of SQLite, which ends in a LocaleCode. The first compares bytes, and
+// only marks a column. The second has the locale's order.
 inline constexpr std::string_view kLocaleMarkerPrefix = "quorate_locale_";
 inline constexpr std::string_view kLocaleOrderPrefix = "quorate_order_";
 
@@ -30,11 +30,13 @@ inline LocaleCode get_locale_code(TextCollation collation) {
 }
 // The code 0 gives "C".
 inline TextCollation make_collation(LocaleCode code, bool is_explicit) {
-  return TextCollation{static_cast<uint32_t>(is_explicit ? TextCollation::kExplicitC : TextCollation::kImplicitC) + code};
+  return TextCollation{
+      static_cast<uint32_t>(is_explicit ? TextCollation::kExplicitC : TextCollation::kImplicitC) + code};
 }
 // The collation of a column whose values have `collation`.
 inline TextCollation make_implicit(TextCollation collation) {
-  const bool is_default = collation == TextCollation::kDefault || collation == TextCollation::kExplicitDefault;
+  const bool is_default =
+      collation == TextCollation::kDefault || collation == TextCollation::kExplicitDefault;
   return is_default ? TextCollation::kDefault : make_collation(get_locale_code(collation), false);
 }
 

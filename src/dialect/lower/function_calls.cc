@@ -6,20 +6,20 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/enums.h"
 #include "dialect/catalog/object_names.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/catalog/sql_function.h"
 #include "dialect/functions/text.h"
+#include "dialect/resolve/coercer.h"
+#include "dialect/resolve/scope.h"
 #include "dialect/signatures/casts.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/signatures/volatility.h"
 #include "dialect/syntax/lowering.h"
 #include "dialect/syntax/object_positions.h"
-#include "dialect/syntax/table_names.h"
-#include "dialect/translator.h"
-#include "dialect/catalog/source_text.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
-#include "dialect/resolve/coercer.h"
-#include "dialect/resolve/scope.h"
+#include "dialect/syntax/table_names.h"
+#include "dialect/translator.h"
 
 namespace quorate::sql {
 namespace {
@@ -32,9 +32,14 @@ thread_local int call_depth = 0;
 class Inliner {
  public:
   Inliner(const CatalogEntry& entry, Schema& schema)
-      : schema_(schema), name_(split_stored_name(schema, entry.name).name), function_(parse_sql_function(entry)), body_(function_.query) {
-    const std::string result_name = function_.result_sql.empty() || parse_written_type(function_.result_sql).type != Type::kUnknown
-                                        ? "" : read_stored_name(function_.result_sql);
+      : schema_(schema),
+        name_(split_stored_name(schema, entry.name).name),
+        function_(parse_sql_function(entry)),
+        body_(function_.query) {
+    const std::string result_name =
+        function_.result_sql.empty() || parse_written_type(function_.result_sql).type != Type::kUnknown
+            ? ""
+            : read_stored_name(function_.result_sql);
     if (const Table* table = result_name.empty() ? nullptr : schema.find_table(result_name)) {
       for (const TableColumn& column : table->columns)
         function_.result_columns.push_back({column.name, format_written_type(schema, column.type)});
@@ -49,7 +54,8 @@ class Inliner {
     for (size_t index = 0; index < function_.parameters.size(); ++index) {
       const FunctionParameter& parameter = function_.parameters[index];
       if (index >= arguments.size() && parameter.default_sql.empty()) return false;
-      arguments_.push_back(format_cast(index < arguments.size() ? arguments[index] : parameter.default_sql, parameter.type_sql));
+      arguments_.push_back(format_cast(index < arguments.size() ? arguments[index] : parameter.default_sql,
+                                       parameter.type_sql));
     }
     return true;
   }
@@ -62,31 +68,47 @@ class Inliner {
     std::vector<std::string> items;
     for (const FunctionParameter& column : columns) {
       names.push_back(fmt::format("c{}", names.size()));
-      items.push_back(format_cast("quorate_result." + names.back(), column.type_sql) + " AS " + quote_identifier(column.name));
+      items.push_back(format_cast("quorate_result." + names.back(), column.type_sql) + " AS " +
+                      quote_identifier(column.name));
     }
     std::vector<std::string> parameters;
     for (size_t index = 0; index < arguments_.size(); ++index)
       parameters.push_back(arguments_[index] + " AS " + get_parameter_name(index));
     // As in PostgreSQL, a column of the query hides a parameter of the same name.
-    const std::string source = parameters.empty() ? "" : fmt::format("(SELECT {}) AS {}, LATERAL ", fmt::join(parameters, ", "), quote_identifier(name_));
-    const auto get_reference = [&](size_t index) { return quote_identifier(name_) + "." + get_parameter_name(index); };
+    const std::string source = parameters.empty()
+                                   ? ""
+                                   : fmt::format("(SELECT {}) AS {}, LATERAL ", fmt::join(parameters, ", "),
+                                                 quote_identifier(name_));
+    const auto get_reference = [&](size_t index) {
+      return quote_identifier(name_) + "." + get_parameter_name(index);
+    };
     if (parameters.empty() || function_.returns_set || columns.size() > 1) {
-      return fmt::format("(SELECT {} FROM {}({}) AS quorate_result ({}) WHERE {}{})", fmt::join(items, ", "), source,
-                         format_body(0, get_reference, false), fmt::join(names, ", "), format_condition(get_reference), function_.returns_set ? "" : " LIMIT 1");
+      return fmt::format("(SELECT {} FROM {}({}) AS quorate_result ({}) WHERE {}{})", fmt::join(items, ", "),
+                         source, format_body(0, get_reference, false), fmt::join(names, ", "),
+                         format_condition(get_reference), function_.returns_set ? "" : " LIMIT 1");
     }
-    return fmt::format("(SELECT (SELECT {} FROM ({}) AS quorate_result (c0) LIMIT 1) AS {} FROM (SELECT {}) AS {} WHERE {})", items.front(),
-                       format_body(0, get_reference, false), quote_identifier(columns.front().name), fmt::join(parameters, ", "), quote_identifier(name_), format_condition(get_reference));
+    return fmt::format(
+        "(SELECT (SELECT {} FROM ({}) AS quorate_result (c0) LIMIT 1) AS {} FROM (SELECT {}) AS {} WHERE {})",
+        items.front(), format_body(0, get_reference, false), quote_identifier(columns.front().name),
+        fmt::join(parameters, ", "), quote_identifier(name_), format_condition(get_reference));
   }
 
   // An expression without a subquery suits an index or a check, and may have an aggregate as an argument.
   std::string format_value() const {
-    const bool is_expression = body_.get_token(0).is("SELECT") && !function_.returns_set && is_plain_expression() &&
-        std::ranges::all_of(arguments_, [&](const std::string& argument) { return find_volatility(argument, schema_) == Volatility::kNone; });
+    const bool is_expression = body_.get_token(0).is("SELECT") && !function_.returns_set &&
+                               is_plain_expression() &&
+                               std::ranges::all_of(arguments_, [&](const std::string& argument) {
+                                 return find_volatility(argument, schema_) == Volatility::kNone;
+                               });
     if (function_.returns_set) return fmt::format("unnest(ARRAY{})", format_rows(name_));
     if (!is_expression) return format_rows(name_);
     const auto get_argument = [&](size_t index) { return arguments_[index]; };
     const std::string value = format_cast(format_body(1, get_argument, true), function_.result_sql);
-    return fmt::format(R"("?named"({}, {}))", function_.is_strict ? fmt::format("CASE WHEN {} THEN {} END", format_condition(get_argument), value) : value, quote_literal(name_));
+    return fmt::format(R"("?named"({}, {}))",
+                       function_.is_strict
+                           ? fmt::format("CASE WHEN {} THEN {} END", format_condition(get_argument), value)
+                           : value,
+                       quote_literal(name_));
   }
 
  private:
@@ -99,7 +121,10 @@ class Inliner {
   static std::string format_cast(std::string_view value, const std::string& type_sql) {
     const Type type = parse_written_type(type_sql).type;
     if (type_sql.empty()) return std::string(value);
-    return fmt::format("CAST({} AS {})", value, type == Type::kUnknown ? type_sql : type == Type::kChar ? "bpchar" : format_type_name({type}));
+    return fmt::format("CAST({} AS {})", value,
+                       type == Type::kUnknown ? type_sql
+                       : type == Type::kChar  ? "bpchar"
+                                              : format_type_name({type}));
   }
 
   std::string get_parameter_name(size_t index) const {
@@ -111,36 +136,51 @@ class Inliner {
   bool is_plain_expression() const {
     TokenCursor cursor(function_.query);
     cursor.read_token();
-    skip_terms_until(cursor, {",", "AS", "FROM", "WHERE", "UNION", "EXCEPT", "INTERSECT", "GROUP", "HAVING", "ORDER", "LIMIT", "OFFSET", "DISTINCT"});
-    return cursor.is_at_end() && !has_token(function_.query.substr(body_.get_offset(body_.get_token(1))), [](const Token& token, const Token& next) {
-      const std::string name = to_lower(token.text);
-      return token.is_any({"SELECT", "VALUES", "TABLE", "OVER"}) || (next.is("(") && (has_signature_trait(name, kAggregate) || has_signature_trait(name, kReturnsRows)));
-    });
+    skip_terms_until(cursor, {",", "AS", "FROM", "WHERE", "UNION", "EXCEPT", "INTERSECT", "GROUP", "HAVING",
+                              "ORDER", "LIMIT", "OFFSET", "DISTINCT"});
+    return cursor.is_at_end() &&
+           !has_token(function_.query.substr(body_.get_offset(body_.get_token(1))),
+                      [](const Token& token, const Token& next) {
+                        const std::string name = to_lower(token.text);
+                        return token.is_any({"SELECT", "VALUES", "TABLE", "OVER"}) ||
+                               (next.is("(") && (has_signature_trait(name, kAggregate) ||
+                                                 has_signature_trait(name, kReturnsRows)));
+                      });
   }
 
   std::string format_condition(absl::FunctionRef<std::string(size_t)> get_parameter) const {
     std::string condition = "true";
-    for (size_t index = 0; function_.is_strict && index < arguments_.size(); ++index) condition += " AND " + get_parameter(index) + " IS NOT NULL";
+    for (size_t index = 0; function_.is_strict && index < arguments_.size(); ++index)
+      condition += " AND " + get_parameter(index) + " IS NOT NULL";
     return condition;
   }
 
-  // The query from the token `begin` on, with each $n replaced, and with `replaces_names` each parameter's name.
-  std::string format_body(uint32_t begin, absl::FunctionRef<std::string(size_t)> get_parameter, bool replaces_names) const {
+  // The query from the token `begin` on, with each $n replaced, and with `replaces_names` each parameter's
+  // name.
+  std::string format_body(uint32_t begin, absl::FunctionRef<std::string(size_t)> get_parameter,
+                          bool replaces_names) const {
     std::vector<SourceEdit> edits;
     // A common table of the caller must not hide a table.
     for (const auto& [index, role, has_schema] : list_object_positions(body_)) {
       const Token& name = body_.get_token(index);
-      if (role == NameRole::kRelation && !has_schema && schema_.find_catalog_entry({ObjectKind::kTable, ObjectKind::kView}, unquote_token(name)))
+      if (role == NameRole::kRelation && !has_schema &&
+          schema_.find_catalog_entry({ObjectKind::kTable, ObjectKind::kView}, unquote_token(name)))
         edits.push_back({{index, index + 1}, fmt::format("public.{}", name.text)});
     }
     for (uint32_t index = begin; index < body_.get_token_count(); ++index) {
       const Token& token = body_.get_token(index);
-      if (token.kind == TokenKind::kParameter) edits.push_back({{index, index + 1}, get_parameter(get_parameter_number(body_, index) - 1)});
-      const FunctionParameter* parameter = replaces_names && token.is_identifier() ? find_by_name(function_.parameters, unquote_token(token)) : nullptr;
-      if (parameter == nullptr || body_.get_token(index + 1).is_any({"(", ".", "=>"}) || body_.get_token(index + 1).kind == TokenKind::kString ||
-          body_.get_token(index - 1).is_any({"::", "AS"}) || (body_.get_token(index - 2).is("EXTRACT") && body_.get_token(index + 1).is("FROM")))
+      if (token.kind == TokenKind::kParameter)
+        edits.push_back({{index, index + 1}, get_parameter(get_parameter_number(body_, index) - 1)});
+      const FunctionParameter* parameter = replaces_names && token.is_identifier()
+                                               ? find_by_name(function_.parameters, unquote_token(token))
+                                               : nullptr;
+      if (parameter == nullptr || body_.get_token(index + 1).is_any({"(", ".", "=>"}) ||
+          body_.get_token(index + 1).kind == TokenKind::kString ||
+          body_.get_token(index - 1).is_any({"::", "AS"}) ||
+          (body_.get_token(index - 2).is("EXTRACT") && body_.get_token(index + 1).is("FROM")))
         continue;
-      edits.push_back({{body_.get_token(index - 1).is(".") ? index - 2 : index, index + 1}, get_parameter(parameter - function_.parameters.data())});
+      edits.push_back({{body_.get_token(index - 1).is(".") ? index - 2 : index, index + 1},
+                       get_parameter(parameter - function_.parameters.data())});
     }
     return apply_edits(body_, {begin, body_.get_token_count()}, std::move(edits));
   }
@@ -164,28 +204,39 @@ bool accepts_arguments(const SqlFunction& function, std::span<const Expression> 
   return true;
 }
 
-[[noreturn]] void lower_table_call(const Expression& call, const Inliner& inliner, const std::string& name, const TokenCursor& cursor) {
+[[noreturn]] void lower_table_call(const Expression& call, const Inliner& inliner, const std::string& name,
+                                   const TokenCursor& cursor) {
   const Token& next = cursor.get_token(call.range.end);
   const Token& previous = cursor.get_token(call.range.begin - 1);
   if (next.is("WITH") || (previous.is("(") && cursor.get_token(call.range.begin - 3).is("ROWS")))
     cursor.throw_unsupported(call.token_index, "a user's function with ORDINALITY or ROWS FROM");
   const bool has_alias = next.is("AS") || (next.is_identifier() && !is_reserved_word(next) &&
-                                           !next.is_any({"NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "WINDOW", "OFFSET", "FETCH", "FOR"}));
-  std::string rows = inliner.format_rows(has_alias ? fold_identifier(cursor.get_token(call.range.end + (next.is("AS") ? 1 : 0))) : name);
+                                           !next.is_any({"NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS",
+                                                         "WINDOW", "OFFSET", "FETCH", "FOR"}));
+  std::string rows = inliner.format_rows(
+      has_alias ? fold_identifier(cursor.get_token(call.range.end + (next.is("AS") ? 1 : 0))) : name);
   // A function without SETOF always gives one row.
   if (!inliner.get_function().returns_set)
-    rows = fmt::format("(SELECT quorate_row.* FROM (SELECT 1) AS quorate_one LEFT JOIN LATERAL {} AS quorate_row ON true)", rows);
-  restart_translation(cursor, {{call.range, fmt::format("{}{}{}", previous.is("LATERAL") ? "" : "LATERAL ", rows, has_alias ? "" : " AS " + quote_identifier(name))}});
+    rows = fmt::format(
+        "(SELECT quorate_row.* FROM (SELECT 1) AS quorate_one LEFT JOIN LATERAL {} AS quorate_row ON true)",
+        rows);
+  restart_translation(cursor,
+                      {{call.range, fmt::format("{}{}{}", previous.is("LATERAL") ? "" : "LATERAL ", rows,
+                                                has_alias ? "" : " AS " + quote_identifier(name))}});
 }
 
 }  // namespace
 
-void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor, std::vector<RelationAccess>& accesses) {
-  const bool has_schema = cursor.get_token(call.token_index - 1).is(".") && call.range.begin < call.token_index;
-  const QualifiedName name{has_schema ? fold_identifier(cursor.get_token(call.token_index - 2)) : std::string(kPublicSchema),
-                           fold_identifier(cursor.get_token(call.token_index))};
+void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor,
+                         std::vector<RelationAccess>& accesses) {
+  const bool has_schema =
+      cursor.get_token(call.token_index - 1).is(".") && call.range.begin < call.token_index;
+  const QualifiedName name{
+      has_schema ? fold_identifier(cursor.get_token(call.token_index - 2)) : std::string(kPublicSchema),
+      fold_identifier(cursor.get_token(call.token_index))};
   if (name.schema == "pg_catalog" || name.schema == "information_schema") return;
-  const std::optional<CatalogEntry> entry = schema.find_catalog_entry({ObjectKind::kFunction}, name.get_stored_name());
+  const std::optional<CatalogEntry> entry =
+      schema.find_catalog_entry({ObjectKind::kFunction}, name.get_stored_name());
   // A dump qualifies the functions of an extension, which are built in here.
   if (!entry && has_schema && !find_signatures(to_lower(name.name)).empty())
     restart_translation(cursor, {{{call.range.begin, call.token_index}, ""}});
@@ -193,8 +244,9 @@ void lower_function_call(const Expression& call, Schema& schema, const TokenCurs
   Inliner inliner(*entry, schema);
   std::vector<std::string> arguments;
   for (const Expression& argument : call.operands) arguments.emplace_back(cursor.get_text(argument.range));
-  if (!inliner.bind_arguments(std::move(arguments)) || !accepts_arguments(inliner.get_function(), call.operands) ||
-      call.window != nullptr || call.is_distinct || !call.clauses.empty() || !call.ordering_terms.empty())
+  if (!inliner.bind_arguments(std::move(arguments)) ||
+      !accepts_arguments(inliner.get_function(), call.operands) || call.window != nullptr ||
+      call.is_distinct || !call.clauses.empty() || !call.ordering_terms.empty())
     return;
   // Otherwise a name that the query lacks could bind to a column of the caller.
   check_function_query(*entry, schema);
@@ -209,7 +261,8 @@ void check_function_query(const CatalogEntry& entry, Schema& schema) {
   const absl::Cleanup end_call = [] { --call_depth; };
   if (++call_depth > kMaxCallDepth) {
     throw SqlException(sqlstate::kFeatureNotSupported,
-                       fmt::format("recursion, or over {} levels of calls, in function {} is not supported", kMaxCallDepth, quote_for_message(entry.name)));
+                       fmt::format("recursion, or over {} levels of calls, in function {} is not supported",
+                                   kMaxCallDepth, quote_for_message(entry.name)));
   }
   Inliner inliner(entry, schema);
   inliner.bind_arguments(std::vector<std::string>(inliner.get_function().parameters.size(), "NULL"));

@@ -8,8 +8,10 @@
 
 namespace quorate::sql {
 
-// Restarts the translation if `call` is that of a user's function, or has the schema public. Otherwise it returns.
-void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor, std::vector<RelationAccess>& accesses);
+// Restarts the translation if `call` is that of a user's function, or has the schema public. Otherwise it
+// returns.
+void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor,
+                         std::vector<RelationAccess>& accesses);
 
 // Translates a call of the function with NULL arguments. Throws SqlException if its query is invalid.
 void check_function_query(const CatalogEntry& entry, Schema& schema);

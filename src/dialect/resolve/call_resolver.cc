@@ -3,16 +3,16 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/collations.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/enum_calls.h"
+#include "dialect/lower/function_calls.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/types/call_argument.h"
 #include "dialect/types/conversion.h"
-#include "dialect/functions/locale_collations.h"
-#include "dialect/lower/function_calls.h"
 
 namespace quorate::sql {
 namespace {
@@ -117,18 +117,24 @@ void add_width_checks(const Expression& call, std::string_view name, const Signa
   }
 }
 
-// Only a collation of SQLite knows the order of an enum or a locale, and these functions compare values themselves.
-void check_collation_unused(const Expression& call, const std::string& name, const Signature& signature, Type array_type,
-                            const TokenCursor& cursor) {
+// Only a collation of SQLite knows the order of an enum or a locale, and these functions compare values
+// themselves.
+void check_collation_unused(const Expression& call, const std::string& name, const Signature& signature,
+                            Type array_type, const TokenCursor& cursor) {
   const Token function{.text = name};
   const bool has_locale = get_locale_code(derive_collation(call.operands)) != 0;
-  const bool has_enum = is_enum_type(call.get_type()) || is_enum_array_type(call.get_type()) || is_enum_array_type(array_type);
-  const bool compares = name == "?compare" ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
-                                           : function.is_any({"greatest", "least", "array_sort", "width_bucket", "?extremes", "?mode", "?percentile_disc"});
+  const bool has_enum =
+      is_enum_type(call.get_type()) || is_enum_array_type(call.get_type()) || is_enum_array_type(array_type);
+  const bool compares = name == "?compare"
+                            ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
+                            : function.is_any({"greatest", "least", "array_sort", "width_bucket", "?extremes",
+                                               "?mode", "?percentile_disc"});
   if (compares && (has_enum || has_locale))
-    cursor.throw_unsupported(call.token_index, "this use of the order of an enum or a locale", "Use CASE or ORDER BY.");
+    cursor.throw_unsupported(call.token_index, "this use of the order of an enum or a locale",
+                             "Use CASE or ORDER BY.");
   if (has_locale && (!signature.ascii_sql.empty() || signature.has_trait(kPassesCollation)))
-    cursor.throw_unsupported(call.token_index, name + " under the collation of a locale", R"(Add COLLATE "default".)");
+    cursor.throw_unsupported(call.token_index, name + " under the collation of a locale",
+                             R"(Add COLLATE "default".)");
 }
 
 // Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
@@ -154,7 +160,8 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   const CallCounts earlier_counts = call_counts_;
   const size_t earlier_set_call_count = scope.progress.set_call_token_indexes.size();
   for (Expression& argument : call.operands) resolve_expression(argument, scope);
-  if (call.kind == ExpressionKind::kFunction && (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty()))
+  if (call.kind == ExpressionKind::kFunction &&
+      (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty()))
     lower_function_call(call, context_.schema, cursor_, context_.accesses);
   resolve_aggregate_ordering(call, scope);
   if (name == "grouping" &&

@@ -3,18 +3,19 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/object_names.h"
+#include "dialect/catalog/stored_table.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement_parsers.h"
-#include "dialect/catalog/stored_table.h"
 
 namespace quorate::sql {
 
 void Resolver::translate_definition() {
   check_time_modifiers(cursor_);
-  if (cursor_.accept_sequence({"CREATE", "TABLE"}) || cursor_.accept_sequence({"CREATE", "UNLOGGED", "TABLE"})) {
+  if (cursor_.accept_sequence({"CREATE", "TABLE"}) ||
+      cursor_.accept_sequence({"CREATE", "UNLOGGED", "TABLE"})) {
     rewriter_.erase_range({1, cursor_.get_index() - 1});
     translate_create_table();
   } else if (cursor_.accept_sequence({"ALTER", "TABLE"})) {
@@ -82,11 +83,13 @@ void Resolver::translate_create_index() {
   }
   std::vector<Expression> expressions = parse_index_keys();
   std::vector<std::string> column_names = erase_index_options(scope.sources.front());
-  if (cursor_.get_token(1).is("UNIQUE") && parse_index_body(get_index_body(cursor_.get_text())).has_equal_nulls) {
+  if (cursor_.get_token(1).is("UNIQUE") &&
+      parse_index_body(get_index_body(cursor_.get_text())).has_equal_nulls) {
     // See patches/sqlite/unique-key-options.patch.
     uint32_t end = expressions.front().range.end;
     bool is_descending = false;
-    for (; !cursor_.get_token(end).is_any({",", ")"}); ++end) is_descending |= cursor_.get_token(end).is("DESC");
+    for (; !cursor_.get_token(end).is_any({",", ")"}); ++end)
+      is_descending |= cursor_.get_token(end).is("DESC");
     rewriter_.wrap_range({end, end + 1}, is_descending ? " NULLS LAST" : " NULLS FIRST", "");
   }
   for (Expression& expression : expressions) {

@@ -3,13 +3,13 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/folding.h"
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/lowering.h"
 #include "dialect/types/conversion.h"
-#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {

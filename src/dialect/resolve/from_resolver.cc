@@ -251,15 +251,14 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
   for (size_t index = 0; index < columns.size(); ++index) {
     const TableColumn& column = table.columns[index];
     if (index >= summary.columns.size()) {
-      columns[index] = {
-          .type = {.declared = column.type,
-                   .is_stored_form = !column.type.is_exact,
-                   .is_not_null = column.is_not_null,
-                   .modifier = TypeModifier::extract_from(column.type),
-                   .collation = column.collation},
-          .is_hidden = column.is_hidden,
-          .is_key = column.is_key,
-          .is_generated = column.is_generated};
+      columns[index] = {.type = {.declared = column.type,
+                                 .is_stored_form = !column.type.is_exact,
+                                 .is_not_null = column.is_not_null,
+                                 .modifier = TypeModifier::extract_from(column.type),
+                                 .collation = column.collation},
+                        .is_hidden = column.is_hidden,
+                        .is_key = column.is_key,
+                        .is_generated = column.is_generated};
     }
     columns[index].sql_name = column.sql_name;
     columns[index].name = column.name;

@@ -7,6 +7,7 @@
 namespace quorate::sql {
 
 // `end` is the index behind the closing parenthesis of CREATE TABLE.
-void translate_key_options(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table, uint32_t end);
+void translate_key_options(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table,
+                           uint32_t end);
 
 }  // namespace quorate::sql

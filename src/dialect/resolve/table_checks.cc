@@ -41,7 +41,8 @@ void check_deferrable_clauses(const TokenCursor& cursor, Rewriter& rewriter, con
     };
     if (std::ranges::any_of(table.constraints, precedes_clause)) continue;
     if (begin == index)
-      cursor.throw_error(index, sqlstate::kSyntaxError, "DEFERRABLE must directly follow a foreign or unique key");
+      cursor.throw_error(index, sqlstate::kSyntaxError,
+                         "DEFERRABLE must directly follow a foreign or unique key");
     rewriter.erase_range({begin, index + (cursor.get_token(index + 1).is("INITIALLY") ? 3 : 1)});
   }
 }

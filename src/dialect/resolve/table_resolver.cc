@@ -7,9 +7,12 @@
 #include "dialect/catalog/enums.h"
 #include "dialect/catalog/key_ranks.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/catalog/stored_columns.h"
 #include "dialect/functions/collations.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
+#include "dialect/resolve/key_options.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/table_checks.h"
@@ -17,9 +20,6 @@
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/network_address.h"
-#include "dialect/functions/locale_collations.h"
-#include "dialect/catalog/source_text.h"
-#include "dialect/resolve/key_options.h"
 
 namespace quorate::sql {
 namespace {
@@ -208,7 +208,8 @@ bool needs_exact_form(const DeclaredType& type) {
 // The type of the column that CREATE TABLE AS makes for a result column.
 DeclaredType choose_column_type(const ValueType& result) {
   DeclaredType type = result.declared;
-  if (type.type == Type::kName || type.type == Type::kNameArray) type = {type.type == Type::kName ? Type::kText : Type::kTextArray};
+  if (type.type == Type::kName || type.type == Type::kNameArray)
+    type = {type.type == Type::kName ? Type::kText : Type::kTextArray};
   // A CHAR needs its length for the padding.
   if (type.type != Type::kChar) {
     type.length = result.modifier.length;
@@ -338,7 +339,9 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
     }
     column.type.is_exact |= needs_exact_form(column.type);
     source.columns.push_back({.name = column.name,
-                              .type = {.declared = column.type, .is_stored_form = !column.type.is_exact, .collation = get_locale_collation(cursor_, column)},
+                              .type = {.declared = column.type,
+                                       .is_stored_form = !column.type.is_exact,
+                                       .collation = get_locale_collation(cursor_, column)},
                               .is_generated = column.generated_value.has_value()});
   }
   add_key_ranks(cursor_, rewriter_, table, context_.schema, context_.typing);

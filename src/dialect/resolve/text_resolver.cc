@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
-#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -64,7 +64,8 @@ void Resolver::type_pattern(Expression& expression, const Scope& scope) {
   }
   const bool has_c_collation = ValueType{.collation = derive_collation(operands)}.has_c_collation();
   if (get_locale_code(derive_collation(operands)) != 0 && !symbol.is_any({"LIKE", "~~", "!~~"}))
-    cursor_.throw_unsupported(expression.token_index, "this match under the collation of a locale", R"(Add COLLATE "default".)");
+    cursor_.throw_unsupported(expression.token_index, "this match under the collation of a locale",
+                              R"(Add COLLATE "default".)");
   coercer_.restore_padding(operands[0]);
   const std::string_view negation = is_negated ? "NOT " : "";
   if (is_like) {

@@ -3,9 +3,9 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/collations.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/resolve/coercer.h"
 #include "dialect/types/conversion.h"
-#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 namespace {
@@ -535,7 +535,8 @@ void Coercer::align_numeric_forms(Values operands) {
 
 void share_collation(std::span<Expression* const> values) {
   TextCollation collation = TextCollation::kDefault;
-  for (const Expression* value : values) collation = std::max({collation, value->collation, value->type.collation});
+  for (const Expression* value : values)
+    collation = std::max({collation, value->collation, value->type.collation});
   for (Expression* value : values) value->collation = value->type.collation = collation;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <sstream>
+
 #include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {

@@ -4,9 +4,9 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/parser.h"
-#include "dialect/functions/locale_collations.h"
 
 namespace quorate::sql {
 
@@ -126,7 +126,8 @@ void Parser::parse_collation() {
   } else if (name == "c") {
     rewriter_.replace_range(cursor_.get_range_from(begin), "COLLATE BINARY");
   } else if (const LocaleCode code = find_locale_code(name)) {
-    rewriter_.replace_range(cursor_.get_range_from(begin), fmt::format("COLLATE {}{}", kLocaleMarkerPrefix, code));
+    rewriter_.replace_range(cursor_.get_range_from(begin),
+                            fmt::format("COLLATE {}{}", kLocaleMarkerPrefix, code));
   } else if (name != "binary" && name != "nocase" && name != "rtrim" && !name.starts_with("quorate_")) {
     // SQLite looks a collation up only where it compares values.
     cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kUndefinedObject,

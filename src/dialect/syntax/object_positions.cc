@@ -71,7 +71,10 @@ class PositionFinder {
     } else if (kind.is("COLUMN")) {
       add_name(name_index, kRelation, 2);
     } else if (kind.is_any({"TABLE", "VIEW", "SEQUENCE", "INDEX", "TYPE", "FUNCTION"})) {
-      add_names(name_index, is_created ? kCreated : kind.is("TYPE") ? kType : kind.is("FUNCTION") ? kFunction : kRelation);
+      add_names(name_index, is_created            ? kCreated
+                            : kind.is("TYPE")     ? kType
+                            : kind.is("FUNCTION") ? kFunction
+                                                  : kRelation);
     }
     is_table_definition_ = kind.is_any({"TABLE", "SEQUENCE", "FUNCTION"});
   }
@@ -79,12 +82,15 @@ class PositionFinder {
   void find_subjects() {
     const Token& verb = get_token(0);
     if (verb.is_any({"CREATE", "ALTER", "DROP"})) {
-      add_objects(skip_keywords(1, {"OR", "REPLACE", "GLOBAL", "LOCAL", "TEMP", "TEMPORARY", "UNLOGGED", "UNIQUE"}), verb.is("CREATE"));
+      add_objects(
+          skip_keywords(1, {"OR", "REPLACE", "GLOBAL", "LOCAL", "TEMP", "TEMPORARY", "UNLOGGED", "UNIQUE"}),
+          verb.is("CREATE"));
     } else if (verb.is("COMMENT")) {
       add_objects(2, /*is_created=*/false);
     } else if (verb.is_any({"GRANT", "REVOKE"})) {
       const uint32_t index = find_keyword(0, "ON") + 1;
-      const bool has_kind = get_token(index + 1).is_identifier() && !get_token(index + 1).is_any({"TO", "FROM"});
+      const bool has_kind =
+          get_token(index + 1).is_identifier() && !get_token(index + 1).is_any({"TO", "FROM"});
       has_kind ? add_objects(index, /*is_created=*/false) : add_names(index, kRelation);
     } else if (verb.is_any({"TRUNCATE", "LOCK", "COPY", "ANALYZE", "VACUUM", "REINDEX"})) {
       add_names(skip_keywords(1, {"TABLE", "INDEX", "FULL", "VERBOSE", "ANALYZE"}), kRelation);
@@ -104,7 +110,8 @@ class PositionFinder {
     const Token& token = get_token(index);
     if (token.is_any({"LATERAL", "ONLY"})) return false;
     const uint32_t end = index + (get_token(index + 1).is(".") ? 3 : 1);
-    if (token.is_identifier() && !token.is_any({"SELECT", "WITH", "VALUES", "TABLE", "ROWS"}) && !get_token(end).is("(") && !is_common_table(index))
+    if (token.is_identifier() && !token.is_any({"SELECT", "WITH", "VALUES", "TABLE", "ROWS"}) &&
+        !get_token(end).is("(") && !is_common_table(index))
       add_name(index, kRelation);
     return true;
   }
@@ -122,11 +129,15 @@ class PositionFinder {
         levels_.back().common_tables.push_back(std::exchange(levels_.back().pending_common_table, {}));
     }
     Level& level = levels_.back();
-    if (!has_queries_ || previous.is(".") || (previous.is("AS") && !token.is_any({"SELECT", "WITH", "TABLE"}))) return;
+    if (!has_queries_ || previous.is(".") ||
+        (previous.is("AS") && !token.is_any({"SELECT", "WITH", "TABLE"})))
+      return;
     if (level.is_in_with && previous.is_any({"WITH", "RECURSIVE", ","})) {
       level.is_recursive |= token.is("RECURSIVE");
-      (level.is_recursive ? level.common_tables.emplace_back() : level.pending_common_table) = to_lower(unquote_token(token));
-    } else if (token.is("WITH") && get_token(index + 1).is_identifier() && !get_token(index + 1).is("ORDINALITY") &&
+      (level.is_recursive ? level.common_tables.emplace_back() : level.pending_common_table) =
+          to_lower(unquote_token(token));
+    } else if (token.is("WITH") && get_token(index + 1).is_identifier() &&
+               !get_token(index + 1).is("ORDINALITY") &&
                (get_token(index + 1).is("RECURSIVE") || get_token(index + 2).is_any({"AS", "("}))) {
       level.is_in_with = true;
       level.is_in_from = false;
@@ -143,19 +154,26 @@ class PositionFinder {
     if (is_write || token.is_any({"SELECT", "VALUES"})) {
       level.is_query = true;
       level.is_in_with = level.is_in_from = false;
-      if (token.is("UPDATE")) add_name(skip_keywords(index + (get_token(index + 1).is("OR") ? 3 : 1), {"ONLY"}), kRelation);
-      if (token.is("DELETE") && get_token(index + 1).is("FROM")) add_name(skip_keywords(index + 2, {"ONLY"}), kRelation);
+      if (token.is("UPDATE"))
+        add_name(skip_keywords(index + (get_token(index + 1).is("OR") ? 3 : 1), {"ONLY"}), kRelation);
+      if (token.is("DELETE") && get_token(index + 1).is("FROM"))
+        add_name(skip_keywords(index + 2, {"ONLY"}), kRelation);
     } else if (token.is("INTO")) {
       add_name(skip_keywords(index + 1, {"ONLY"}), kRelation);
-    } else if (token.is("JOIN") || (level.is_query && ((token.is("FROM") && !previous.is_any({"DISTINCT", "ROWS"})) ||
-                                                        (token.is("USING") && !get_token(index + 1).is("("))))) {
+    } else if (token.is("JOIN") ||
+               (level.is_query && ((token.is("FROM") && !previous.is_any({"DISTINCT", "ROWS"})) ||
+                                   (token.is("USING") && !get_token(index + 1).is("("))))) {
       expects_source_ = level.is_in_from = true;
     } else if (token.is(",")) {
       expects_source_ = level.is_in_from;
-    } else if (token.is("TABLE") && (index == 0 || previous.is_any({"(", ")", "AS", "UNION", "ALL", "EXCEPT", "INTERSECT", "EXPLAIN"}) || level.is_query)) {
+    } else if (token.is("TABLE") &&
+               (index == 0 ||
+                previous.is_any({"(", ")", "AS", "UNION", "ALL", "EXCEPT", "INTERSECT", "EXPLAIN"}) ||
+                level.is_query)) {
       expects_source_ = true;
       level.is_in_with = false;
-    } else if (token.is_any({"WHERE", "GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "FOR", "RETURNING", "SET", ";"})) {
+    } else if (token.is_any({"WHERE", "GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "FOR", "RETURNING",
+                             "SET", ";"})) {
       level.is_in_from = false;
     }
   }
@@ -166,11 +184,12 @@ class PositionFinder {
     if (token.is("::") || (token.is("AS") && levels_.back().is_cast)) {
       add_name(index + 1, kType);
     } else if (token.kind == TokenKind::kString) {
-      if ((get_token(index - 1).is("(") && get_token(index - 2).is_any({"nextval", "setval", "currval", "pg_get_serial_sequence"})) ||
+      if ((get_token(index - 1).is("(") &&
+           get_token(index - 2).is_any({"nextval", "setval", "currval", "pg_get_serial_sequence"})) ||
           (next.is("::") && get_token(index + 2).is("regclass")))
         positions_.try_emplace(index, index, kRelationText);
-    } else if (token.is_identifier() && next.is("(") && !get_token(index - 1).is_any({".", "AS", "CALL", "PROCEDURE"}) &&
-               !levels_.back().is_in_with) {
+    } else if (token.is_identifier() && next.is("(") &&
+               !get_token(index - 1).is_any({".", "AS", "CALL", "PROCEDURE"}) && !levels_.back().is_in_with) {
       add_name(index, kFunction);
     }
   }

@@ -1,5 +1,5 @@
-// A session's search path travels in the text of its statements, as a final comment. So every cache that is keyed
-// by the text, and the log, need not know of it, and a session with the default path pays nothing.
+// A session's search path travels in the text of its statements, as a final comment. So every cache that is
+// keyed by the text, and the log, need not know of it, and a session with the default path pays nothing.
 #pragma once
 
 #include <string>
@@ -20,7 +20,8 @@ inline bool is_temporary_name(std::string_view schema_or_stored_name) {
 std::vector<std::string> parse_search_path(std::string_view text, std::string_view user);
 
 // `temporary_schema` may be empty. `path` is the setting's value, which has no asterisk.
-std::string append_search_path(std::string_view text, std::string_view temporary_schema, std::string_view path);
+std::string append_search_path(std::string_view text, std::string_view temporary_schema,
+                               std::string_view path);
 
 struct TextWithPath {
   std::string_view text;

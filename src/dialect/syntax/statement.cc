@@ -6,10 +6,10 @@
 #include <set>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
-#include "dialect/catalog/source_text.h"
 
 namespace quorate::sql {
 namespace {
@@ -63,7 +63,8 @@ bool may_read_settings(const TokenCursor& cursor) {
     if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
     if (equals_ignoring_case(name.text.substr(0, 3), "pg_")
             ? to_lower(name.text).find("_advisory_") == std::string::npos
-            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas", "current_schema", "set_config", "to_regclass", "to_regtype", "has_table_privilege",
+            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas",
+                           "current_schema", "set_config", "to_regclass", "to_regtype", "has_table_privilege",
                            "regclass", "regtype", "format_type"}))
       return true;
   }
@@ -235,7 +236,8 @@ bool skip_with_clause(TokenCursor& cursor) {
 bool classify_explain(TokenCursor& cursor, ParsedStatement& statement) {
   if (!cursor.accept_token("EXPLAIN")) return false;
   if (cursor.peek_token().is_any({"ANALYZE", "VERBOSE"}) ||
-      (cursor.peek_token().is("(") && !cursor.peek_token(1).is_any({"SELECT", "WITH", "VALUES", "TABLE", "("})))
+      (cursor.peek_token().is("(") &&
+       !cursor.peek_token(1).is_any({"SELECT", "WITH", "VALUES", "TABLE", "("})))
     cursor.throw_unsupported(1, "an option of EXPLAIN", "Use EXPLAIN QUERY PLAN.");
   cursor.accept_sequence({"QUERY", "PLAN"});
   if (!classify_data_statement(cursor, statement)) cursor.throw_syntax_error();
@@ -262,7 +264,8 @@ std::string read_definition_verb(TokenCursor& cursor, ParsedStatement& statement
   if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE", "FUNCTION"}) &&
       (action.is("ALTER") ? !object.is("PROCEDURE") : !object.is_any({"TRIGGER", "EXTENSION", "DATABASE"})))
     cursor.throw_unsupported(0, verb);
-  statement.creates_temporary_object |= cursor.peek_token().is("pg_temp") && action.is("CREATE") && cursor.peek_token(1).is(".");
+  statement.creates_temporary_object |=
+      cursor.peek_token().is("pg_temp") && action.is("CREATE") && cursor.peek_token(1).is(".");
   if (statement.creates_temporary_object && !object.is_any({"TABLE", "VIEW", "SEQUENCE"}))
     cursor.throw_unsupported(1, "a temporary object of this kind");
   return verb;
@@ -310,14 +313,17 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 // common table that its main query reads.
 bool is_in_unconditional_list(TokenCursor& cursor, uint32_t index) {
   uint32_t select_index = index;
-  for (int depth = 0; select_index > 0 && (depth != 0 || !cursor.get_token(select_index).is("SELECT")); --select_index) {
+  for (int depth = 0; select_index > 0 && (depth != 0 || !cursor.get_token(select_index).is("SELECT"));
+       --select_index) {
     depth += cursor.get_token(select_index).is(")") ? 1 : cursor.get_token(select_index).is("(") ? -1 : 0;
     if (depth < 0) return false;
   }
   cursor.set_index(select_index + 1);
-  skip_terms_until(cursor, {"FROM", "WHERE", "GROUP", "HAVING", "UNION", "EXCEPT", "INTERSECT", "LIMIT", "OFFSET", "FETCH"});
+  skip_terms_until(cursor, {"FROM", "WHERE", "GROUP", "HAVING", "UNION", "EXCEPT", "INTERSECT", "LIMIT",
+                            "OFFSET", "FETCH"});
   if (select_index == 0) return cursor.is_at_end();
-  if (select_index != 4 || !cursor.get_token(0).is("WITH") || !cursor.accept_sequence({")", "SELECT"})) return false;
+  if (select_index != 4 || !cursor.get_token(0).is("WITH") || !cursor.accept_sequence({")", "SELECT"}))
+    return false;
   skip_terms_until(cursor, {"FROM"});
   return cursor.accept_sequence({"FROM", cursor.get_token(1).text}) && cursor.is_at_end();
 }
@@ -336,7 +342,8 @@ std::vector<SessionFunctionDetails> list_setting_changes(TokenCursor& cursor) {
       if (!argument) return {};
       call.arguments.push_back(std::move(*argument));
     }
-    if (!cursor.get_token(begin - 1).is_any({"SELECT", ","}) || !cursor.accept_token(")") || !is_in_unconditional_list(cursor, begin))
+    if (!cursor.get_token(begin - 1).is_any({"SELECT", ","}) || !cursor.accept_token(")") ||
+        !is_in_unconditional_list(cursor, begin))
       return {};
   }
   return calls;
@@ -457,7 +464,8 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
     refuse_statement(cursor);
   }
   cursor.expect_end();
-  if (statement.reads_settings && statement.kind == StatementKind::kRead) statement.setting_changes = list_setting_changes(cursor);
+  if (statement.reads_settings && statement.kind == StatementKind::kRead)
+    statement.setting_changes = list_setting_changes(cursor);
   if ((statement.request_id || statement.priority) && !accepts_options(statement.kind)) {
     throw SqlException(sqlstate::kSyntaxError, "request_id and priority apply only to statements that write");
   }

@@ -182,10 +182,10 @@ struct ParsedStatement {
   bool reads_assigned_column = false;  // As in SET total = total + 1.
   bool tests_assigned_column = false;  // As in SET state = 'paid' WHERE state = 'new'.
   bool creates_temporary_object = false;
-  // Of a query: its calls of set_config, which the session applies before it runs. Empty unless each call is a
-  // whole item of a SELECT without FROM, and so is evaluated exactly once.
+  // Of a query: its calls of set_config, which the session applies before it runs. Empty unless each call is
+  // a whole item of a SELECT without FROM, and so is evaluated exactly once.
   std::vector<SessionFunctionDetails> setting_changes;
-  bool reads_settings = false;         // Its text names a part of the catalog, or a function of the session.
+  bool reads_settings = false;  // Its text names a part of the catalog, or a function of the session.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

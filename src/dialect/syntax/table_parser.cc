@@ -108,7 +108,8 @@ bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* co
   if (cursor_.peek_token().is("DEFERRABLE") &&
       (table.constraints.empty() || (table.constraints.back().kind != ConstraintKind::kForeignKey &&
                                      table.constraints.back().kind != ConstraintKind::kUnique))) {
-    cursor_.throw_unsupported(cursor_.get_index(), "DEFERRABLE on a constraint other than a foreign or unique key");
+    cursor_.throw_unsupported(cursor_.get_index(),
+                              "DEFERRABLE on a constraint other than a foreign or unique key");
   }
   if (cursor_.accept_sequence({"NOT", "DEFERRABLE", "INITIALLY", "DEFERRED"})) {
     cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kSyntaxError,
@@ -157,7 +158,8 @@ std::vector<std::string> Parser::parse_key_columns() {
   cursor_.expect_token(")");
   if (cursor_.get_token(terms.front().range.end).is("NULLS") ||
       cursor_.get_token(terms.front().range.end + 1).is("NULLS"))
-    cursor_.throw_error(terms.front().range.end, sqlstate::kSyntaxError, "a key takes no NULLS FIRST or NULLS LAST");
+    cursor_.throw_error(terms.front().range.end, sqlstate::kSyntaxError,
+                        "a key takes no NULLS FIRST or NULLS LAST");
   std::vector<std::string> names;
   names.reserve(terms.size());
   for (const Expression& term : terms) names.push_back(unquote_token(cursor_.get_token(term.range.begin)));

@@ -14,7 +14,7 @@ enum class Type : uint32_t {
   kBoolean = 16,
   kBytea = 17,
   kSingleChar = 18,  // "char": one byte, stored as text.
-  kName = 19,  // Of the catalog's columns only.
+  kName = 19,        // Of the catalog's columns only.
   kInt8 = 20,
   kInt2 = 21,
   kInt4 = 23,

@@ -28,7 +28,12 @@ inline constexpr TypeModifier kUndecidedModifier{-2, -2};
 // The collation of a text, in ascending precedence. Under "C", only ASCII letters have a case. A collation is
 // implicit if it comes from a column, and explicit if it comes from a COLLATE clause of the expression.
 // That of an ICU locale is kImplicitC or kExplicitC plus the locale's code. See locale_collations.h.
-enum class TextCollation : uint32_t { kDefault, kImplicitC = 1 << 28, kExplicitDefault = 2 << 28, kExplicitC = 3 << 28 };
+enum class TextCollation : uint32_t {
+  kDefault,
+  kImplicitC = 1 << 28,
+  kExplicitDefault = 2 << 28,
+  kExplicitC = 3 << 28
+};
 
 // What resolution has found out about the values of an expression or a column.
 struct ValueType {

@@ -157,12 +157,14 @@ void PortalRunner::start_open_queries(StatementKind next_kind) {
 
 sql::Statement PortalRunner::take_statement(Portal& portal) const {
   const PreparedStatement& prepared = *portal.statement;
-  if (!prepared.parsed.setting_changes.empty()) [[unlikely]] apply_setting_changes(context_, portal);
+  if (!prepared.parsed.setting_changes.empty()) [[unlikely]]
+    apply_setting_changes(context_, portal);
   sql::Statement statement{prepared.text,
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
   if (prepared.parsed.creates_temporary_object) context_.reserve_temporary_schema();
-  if (context_.has_search_path()) [[unlikely]] statement.text = context_.add_search_path(statement.text);
+  if (context_.has_search_path()) [[unlikely]]
+    statement.text = context_.add_search_path(statement.text);
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
   portal.interval_style = context_.settings.get_values().interval_style;
   if (prepared.parsed.reads_settings) {
@@ -170,7 +172,8 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
       statement.settings.push_back({std::move(name), std::move(value)});
     statement.settings.push_back({sql::kDatabaseSetting, context_.resources.database_name});
     statement.settings.push_back({sql::kTemporarySchemaSetting, context_.temporary_schema});
-    if (!prepared.parsed.setting_changes.empty()) statement.settings.push_back({sql::kAppliedChangesSetting, ""});
+    if (!prepared.parsed.setting_changes.empty())
+      statement.settings.push_back({sql::kAppliedChangesSetting, ""});
     statement.settings.push_back({sql::kProcessIdSetting, std::to_string(context_.cancel_key.process_id)});
   }
   // A query may write through a view.
@@ -408,7 +411,8 @@ void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
     context_.drop_temporary_schema();
   } else if (name == "temp" && !context_.temporary_schema.empty()) {
     if (transaction_.is_open())
-      throw SqlException(sqlstate::kFeatureNotSupported, "DISCARD TEMP is not supported inside a transaction");
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         "DISCARD TEMP is not supported inside a transaction");
     context_.drop_temporary_schema();
   }
 }

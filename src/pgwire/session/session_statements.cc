@@ -138,8 +138,10 @@ void run_session_function(SessionContext& context, Portal& portal) {
 void apply_setting_changes(SessionContext& context, Portal& portal) {
   for (const sql::SessionFunctionDetails& call : portal.statement->parsed.setting_changes) {
     const std::vector<sql::Value> arguments = get_function_arguments(call, portal);
-    if (const auto* name = std::get_if<std::string>(&arguments.front()); name != nullptr && sql::to_lower(*name).starts_with("quorate."))
-      throw SqlException(sqlstate::kFeatureNotSupported, fmt::format("set_config of {} must be alone in its statement", *name));
+    if (const auto* name = std::get_if<std::string>(&arguments.front());
+        name != nullptr && sql::to_lower(*name).starts_with("quorate."))
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         fmt::format("set_config of {} must be alone in its statement", *name));
     call_function(context, portal, call.function, arguments);
   }
 }

@@ -7,10 +7,10 @@
 #include <cmath>
 
 #include "dialect/syntax/ascii.h"
+#include "dialect/syntax/identifiers.h"
+#include "dialect/syntax/search_path.h"
 #include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
-#include "dialect/syntax/search_path.h"
-#include "dialect/syntax/identifiers.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -166,8 +166,10 @@ Text apply_search_path(SettingValues& values, std::string_view text) {
   if (sql::contains_character(text, '*')) return std::nullopt;
   try {
     const auto user = values.texts.find("session_authorization");
-    const std::vector<std::string> schemas = sql::parse_search_path(text, user != values.texts.end() ? user->second : "");
-    values.search_path = schemas == std::vector<std::string>{"public"} ? "" : sql::format_identifiers(schemas);
+    const std::vector<std::string> schemas =
+        sql::parse_search_path(text, user != values.texts.end() ? user->second : "");
+    values.search_path =
+        schemas == std::vector<std::string>{"public"} ? "" : sql::format_identifiers(schemas);
   } catch (const SqlException&) {
     return std::nullopt;
   }

@@ -23,7 +23,7 @@ struct SettingValues {
   bool is_linearizable = true;
   Index min_commit_index;
   std::string request_id;
-  std::string time_zone;                           // Empty for UTC under any name.
+  std::string time_zone;  // Empty for UTC under any name.
   // With the user's name for $user. Empty if every name is in public, or must be qualified.
   std::string search_path;
   size_t search_path_hash = 0;

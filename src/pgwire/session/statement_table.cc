@@ -82,7 +82,8 @@ void StatementTable::throw_missing(std::string_view name) {
 }
 
 StatementTable::SchemaState StatementTable::get_schema_state() const {
-  return {context_.resources.database.get_schema_version(), context_.ddl_count, context_.settings.get_values().search_path_hash};
+  return {context_.resources.database.get_schema_version(), context_.ddl_count,
+          context_.settings.get_values().search_path_hash};
 }
 
 StatementTable::Entry* StatementTable::find(std::string_view name) {

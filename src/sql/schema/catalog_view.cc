@@ -8,15 +8,15 @@
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/types/record.h"
-#include "sql/virtual_table.h"
 #include "sql/schema/relation_size.h"
+#include "sql/virtual_table.h"
 
 namespace quorate::sql {
 namespace {
 
 CatalogContext make_catalog_context(TransactionContext& context) {
   return {context.schema.get_catalog(), context.settings, context.user, context.role,
- [&context](const CatalogRelation& relation) { return measure_relation(context, relation); }};
+          [&context](const CatalogRelation& relation) { return measure_relation(context, relation); }};
 }
 
 std::string format_declaration() {

@@ -60,12 +60,15 @@ void create_function(TransactionContext& context, TokenCursor& cursor) {
   CatalogStore& store = context.schema.get_store();
   std::optional<CatalogEntry> entry = store.find_entry({kFunction}, name.get_stored_name());
   if (entry && list_types(parse_sql_function(*entry)) != list_types(function))
-    cursor.throw_unsupported(begin - 1, "a second function of this name, or a change of its types,", "Drop the function first.");
+    cursor.throw_unsupported(begin - 1, "a second function of this name, or a change of its types,",
+                             "Drop the function first.");
   if (entry && !replaces)
-    throw SqlException(sqlstate::kDuplicateFunction, fmt::format("function {} already exists", quote_for_message(name.name)));
+    throw SqlException(sqlstate::kDuplicateFunction,
+                       fmt::format("function {} already exists", quote_for_message(name.name)));
   const std::string change = fmt::format("replace function {}", quote_for_message(name.name));
   const bool is_changed = entry && entry->source != cursor.get_text(cursor.get_range_from(begin));
-  const std::vector<SchemaObject> users = is_changed ? list_function_users(context, *entry, change) : std::vector<SchemaObject>();
+  const std::vector<SchemaObject> users =
+      is_changed ? list_function_users(context, *entry, change) : std::vector<SchemaObject>();
   if (!entry) entry = {.kind = kFunction, .name = name.get_stored_name()};
   entry->source = cursor.get_text(cursor.get_range_from(begin));
   check_new_query(context, store.add_entry(*entry));
@@ -76,25 +79,36 @@ void alter_function(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"ALTER", "FUNCTION"});
   CatalogEntry function = get_named_entry(context, kFunction, read_qualified_name(cursor).get_stored_name());
   if (cursor.peek_token().is("(")) cursor.skip_parentheses();
-  if (!accept_owner_change(context, function, cursor)) cursor.throw_unsupported(cursor.get_index(), "this form of ALTER FUNCTION");
+  if (!accept_owner_change(context, function, cursor))
+    cursor.throw_unsupported(cursor.get_index(), "this form of ALTER FUNCTION");
 }
 
-std::vector<SchemaObject> list_function_users(TransactionContext& context, const CatalogEntry& function, std::string_view change) {
+std::vector<SchemaObject> list_function_users(TransactionContext& context, const CatalogEntry& function,
+                                              std::string_view change) {
   const std::vector<CatalogEntry> entries = context.schema.get_store().list_entries();
-  const auto get_bare_name = [&](const CatalogEntry& entry) { return to_lower(split_stored_name(context.schema, entry.name).name); };
+  const auto get_bare_name = [&](const CatalogEntry& entry) {
+    return to_lower(split_stored_name(context.schema, entry.name).name);
+  };
   std::set<std::string> names = {get_bare_name(function)};
   for (size_t earlier_count = 0; std::exchange(earlier_count, names.size()) != names.size();) {
     for (const CatalogEntry& entry : entries) {
-      if (entry.kind == kFunction && calls_any(parse_sql_function(entry).query, names)) names.insert(get_bare_name(entry));
+      if (entry.kind == kFunction && calls_any(parse_sql_function(entry).query, names))
+        names.insert(get_bare_name(entry));
     }
   }
   std::vector<SchemaObject> users;
   for (const CatalogEntry& entry : entries) {
     if (entry.kind == kFunction || !calls_any(entry.source, names)) continue;
-    if (entry.kind != kView && entry.kind != kTrigger) throw_dependent_error(change, entry.kind == kColumn ? "column" : entry.kind == kIndex ? "index" : "constraint", entry.name);
-    std::ranges::copy_if(context.schema.list_objects(), std::back_inserter(users), [&](const SchemaObject& object) {
-      return object.type == describe_kind(entry.kind) && equals_ignoring_case(object.name, entry.name);
-    });
+    if (entry.kind != kView && entry.kind != kTrigger)
+      throw_dependent_error(change,
+                            entry.kind == kColumn  ? "column"
+                            : entry.kind == kIndex ? "index"
+                                                   : "constraint",
+                            entry.name);
+    std::ranges::copy_if(
+        context.schema.list_objects(), std::back_inserter(users), [&](const SchemaObject& object) {
+          return object.type == describe_kind(entry.kind) && equals_ignoring_case(object.name, entry.name);
+        });
   }
   return users;
 }

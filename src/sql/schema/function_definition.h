@@ -10,8 +10,9 @@ namespace quorate::sql {
 void create_function(TransactionContext& context, TokenCursor& cursor);
 void alter_function(TransactionContext& context, TokenCursor& cursor);
 
-// The views and triggers whose translations hold a copy of the function's query. Throws 2BP01 for `change` if a
-// table or an index does.
-std::vector<SchemaObject> list_function_users(TransactionContext& context, const CatalogEntry& function, std::string_view change);
+// The views and triggers whose translations hold a copy of the function's query. Throws 2BP01 for `change` if
+// a table or an index does.
+std::vector<SchemaObject> list_function_users(TransactionContext& context, const CatalogEntry& function,
+                                              std::string_view change);
 
 }  // namespace quorate::sql

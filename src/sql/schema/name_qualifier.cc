@@ -17,7 +17,8 @@ constexpr size_t kMaxCachedNameCount = 4096;
 TokenRange find_temporary_keyword(const TokenCursor& cursor) {
   const uint32_t begin = cursor.get_token(1).is("OR") ? 3 : 1;
   const uint32_t index = begin + (cursor.get_token(begin).is_any({"GLOBAL", "LOCAL"}) ? 1 : 0);
-  const bool is_temporary = cursor.get_token(0).is("CREATE") && cursor.get_token(index).is_any({"TEMP", "TEMPORARY"});
+  const bool is_temporary =
+      cursor.get_token(0).is("CREATE") && cursor.get_token(index).is_any({"TEMP", "TEMPORARY"});
   return {begin, is_temporary ? index + 1 : begin};
 }
 
@@ -26,7 +27,8 @@ bool remove_commit_action(const TokenCursor& cursor, std::vector<TextEdit>& edit
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     if (!cursor.get_token(index).is("ON") || !cursor.get_token(index + 1).is("COMMIT")) continue;
     const Token& action = cursor.get_token(index + 2);
-    if (!action.is_any({"DROP", "PRESERVE"})) cursor.throw_unsupported(index, "ON COMMIT DELETE ROWS", "Use ON COMMIT DROP.");
+    if (!action.is_any({"DROP", "PRESERVE"}))
+      cursor.throw_unsupported(index, "ON COMMIT DELETE ROWS", "Use ON COMMIT DROP.");
     edits.push_back({{index, index + (action.is("DROP") ? 3 : 4)}, ""});
     return action.is("DROP");
   }
@@ -37,9 +39,11 @@ bool remove_commit_action(const TokenCursor& cursor, std::vector<TextEdit>& edit
 void check_sequence_arguments(const TokenCursor& cursor) {
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& argument = cursor.get_token(index + 2);
-    if (cursor.get_token(index).is_any({"nextval", "setval", "pg_get_serial_sequence"}) && cursor.get_token(index + 1).is("(") &&
-        argument.kind != TokenKind::kString && !argument.is_any({"pg_get_serial_sequence", "pg_catalog"}))
-      cursor.throw_unsupported(index, "a computed name of a sequence under this search_path", "Write the name as a string.");
+    if (cursor.get_token(index).is_any({"nextval", "setval", "pg_get_serial_sequence"}) &&
+        cursor.get_token(index + 1).is("(") && argument.kind != TokenKind::kString &&
+        !argument.is_any({"pg_get_serial_sequence", "pg_catalog"}))
+      cursor.throw_unsupported(index, "a computed name of a sequence under this search_path",
+                               "Write the name as a string.");
   }
 }
 
@@ -51,11 +55,12 @@ bool NameQualifier::has_object(NameRole role, const std::string& stored_name) {
   if (const auto found = existence_.find(key); found != existence_.end()) return found->second;
   if (existence_.size() >= kMaxCachedNameCount) clear();
   const std::optional<CatalogEntry> entry =
-      role == NameRole::kRelation ? schema_.find_catalog_entry({kTable, kView, kIndex, kKey, kSequence}, stored_name)
-                                  : schema_.find_catalog_entry({role == NameRole::kType       ? kEnum
-                                                                : role == NameRole::kFunction ? kFunction
-                                                                                              : kSchema},
-                                                               stored_name);
+      role == NameRole::kRelation
+          ? schema_.find_catalog_entry({kTable, kView, kIndex, kKey, kSequence}, stored_name)
+          : schema_.find_catalog_entry({role == NameRole::kType       ? kEnum
+                                        : role == NameRole::kFunction ? kFunction
+                                                                      : kSchema},
+                                       stored_name);
   return existence_[std::move(key)] = entry.has_value();
 }
 
@@ -63,9 +68,11 @@ std::string NameQualifier::choose_schema(const Path& path, NameRole role, const 
   if ((role == NameRole::kType && parse_written_type(name).type != Type::kUnknown) ||
       (role == NameRole::kFunction && !find_signatures(to_lower(name)).empty()))
     return "";
-  if (!path.temporary_schema.empty() && has_object(role, path.temporary_schema + "." + name)) return path.temporary_schema;
+  if (!path.temporary_schema.empty() && has_object(role, path.temporary_schema + "." + name))
+    return path.temporary_schema;
   for (const std::string& schema : path.schemas) {
-    if (has_object(role, QualifiedName{schema, name}.get_stored_name())) return schema == kPublicSchema ? "" : schema;
+    if (has_object(role, QualifiedName{schema, name}.get_stored_name()))
+      return schema == kPublicSchema ? "" : schema;
   }
   // An object of `public` is not on the path, so the name must lead nowhere.
   return !has_object(role, name) ? "" : path.schemas.empty() ? "pg_temp" : path.schemas.front();
@@ -80,13 +87,16 @@ std::string NameQualifier::qualify_relation_text(const Path& path, const Token& 
 
 std::string NameQualifier::qualify_names(const TextWithPath& statement) {
   Path path{std::string(statement.temporary_schema), parse_search_path(statement.path, "")};
-  std::erase_if(path.schemas, [&](const std::string& name) { return name != kPublicSchema && !has_object(NameRole::kCreated, name); });
+  std::erase_if(path.schemas, [&](const std::string& name) {
+    return name != kPublicSchema && !has_object(NameRole::kCreated, name);
+  });
   const TokenCursor cursor(statement.text);
   const bool starts_with_public = !path.schemas.empty() && path.schemas.front() == kPublicSchema;
   if (!starts_with_public) check_sequence_arguments(cursor);
   std::vector<TextEdit> edits;
   const auto add_schema = [&](uint32_t index, const std::string& schema) {
-    edits.push_back({{index, index + 1}, fmt::format("{}.{}", format_identifier(schema), cursor.get_token(index).text)});
+    edits.push_back(
+        {{index, index + 1}, fmt::format("{}.{}", format_identifier(schema), cursor.get_token(index).text)});
   };
   const TokenRange keyword = find_temporary_keyword(cursor);
   bool is_temporary = !keyword.is_empty();
@@ -99,12 +109,15 @@ std::string NameQualifier::qualify_names(const TextWithPath& statement) {
       if (is_alias) edits.push_back({{index, index + 1}, path.temporary_schema});
       is_temporary |= is_alias && cursor.get_token(keyword.end).is("VIEW");
       if (role == NameRole::kCreated && is_temporary && !is_alias)
-        cursor.throw_error(index, sqlstate::kInvalidTableDefinition, "cannot create temporary relation in non-temporary schema");
+        cursor.throw_error(index, sqlstate::kInvalidTableDefinition,
+                           "cannot create temporary relation in non-temporary schema");
     } else if (role == NameRole::kCreated) {
       created_indexes.push_back(index);
     } else if (role == NameRole::kRelationText) {
-      if (std::string text = qualify_relation_text(path, token); !text.empty()) edits.push_back({{index, index + 1}, std::move(text)});
-    } else if (const std::string schema = choose_schema(path, role, fold_identifier(token)); !schema.empty()) {
+      if (std::string text = qualify_relation_text(path, token); !text.empty())
+        edits.push_back({{index, index + 1}, std::move(text)});
+    } else if (const std::string schema = choose_schema(path, role, fold_identifier(token));
+               !schema.empty()) {
       add_schema(index, schema);
       // As in PostgreSQL, a view of a temporary table is temporary.
       is_temporary |= is_temporary_name(schema) && cursor.get_token(keyword.end).is("VIEW");
@@ -114,8 +127,10 @@ std::string NameQualifier::qualify_names(const TextWithPath& statement) {
     if (is_temporary ? path.temporary_schema.empty() : path.schemas.empty())
       cursor.throw_error(index, sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
     if (!starts_with_public && cursor.get_token(index - 1).is("FUNCTION"))
-      cursor.throw_unsupported(index, "CREATE FUNCTION under this search_path", "Qualify its name, and the names in its body.");
-    if (is_temporary || !starts_with_public) add_schema(index, is_temporary ? path.temporary_schema : path.schemas.front());
+      cursor.throw_unsupported(index, "CREATE FUNCTION under this search_path",
+                               "Qualify its name, and the names in its body.");
+    if (is_temporary || !starts_with_public)
+      add_schema(index, is_temporary ? path.temporary_schema : path.schemas.front());
   }
   const bool drops_on_commit = is_temporary && remove_commit_action(cursor, edits);
   std::ranges::sort(edits, {}, [](const TextEdit& edit) { return edit.range.begin; });

@@ -11,8 +11,8 @@ namespace quorate::sql {
 // Replaces ON COMMIT DROP, at the end of the text of a CREATE TABLE.
 inline constexpr std::string_view kDropOnCommitComment = "\n/*quorate_on_commit_drop*/";
 
-// Applies a session's search path by writing the schema before each name that it leads to outside `public`. All
-// later steps, and the stored sources of definitions, then take an unqualified name for one in `public`.
+// Applies a session's search path by writing the schema before each name that it leads to outside `public`.
+// All later steps, and the stored sources of definitions, then take an unqualified name for one in `public`.
 class NameQualifier {
  public:
   explicit NameQualifier(Schema& schema) : schema_(schema) {}

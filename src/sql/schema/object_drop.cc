@@ -8,11 +8,11 @@
 #include "sql/procedure.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dependents.h"
+#include "sql/schema/function_definition.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
-#include "sql/schema/function_definition.h"
 
 namespace quorate::sql {
 namespace {
@@ -177,9 +177,10 @@ std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind 
   }
   if (if_exists) return std::nullopt;
   const bool is_relation = kind == kTable || kind == kView || kind == kSequence;
-  throw SqlException(is_relation       ? sqlstate::kUndefinedTable
-                     : kind == kFunction ? sqlstate::kUndefinedFunction : kind == kSchema ? sqlstate::kInvalidSchemaName
-                                       : sqlstate::kUndefinedObject,
+  throw SqlException(is_relation         ? sqlstate::kUndefinedTable
+                     : kind == kFunction ? sqlstate::kUndefinedFunction
+                     : kind == kSchema   ? sqlstate::kInvalidSchemaName
+                                         : sqlstate::kUndefinedObject,
                      fmt::format("{} {} does not exist", describe_kind(kind), quote_for_message(name)));
 }
 

@@ -6,6 +6,7 @@
 #include "sql/procedure.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/function_definition.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/named_objects.h"
@@ -13,13 +14,12 @@
 #include "sql/schema/relation_alteration.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
+#include "sql/schema/temporary_objects.h"
 #include "sql/schema/truncation.h"
 #include "sql/schema/user_change.h"
 #include "sql/writes/constraint_timing.h"
-#include "sqlite/authorizer.h"
-#include "sql/schema/temporary_objects.h"
-#include "sql/schema/function_definition.h"
 #include "sql/writes/deferrable_keys.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::sql {
 namespace {
@@ -86,8 +86,8 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
       {"CREATE DATABASE", create_database},
       {"DROP DATABASE", drop_database},
       {"COMMENT", set_comment},
-{"CREATE FUNCTION", create_function},
-{"ALTER FUNCTION", alter_function},
+      {"CREATE FUNCTION", create_function},
+      {"ALTER FUNCTION", alter_function},
       {"GRANT", change_privileges},
       {"REVOKE", change_privileges},
       {"ALTER DEFAULT PRIVILEGES", alter_default_privileges},

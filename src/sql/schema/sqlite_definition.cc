@@ -12,9 +12,9 @@
 #include "sql/schema/dropped_columns.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/stored_definition.h"
+#include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
 #include "sql/writes/reference_check.h"
-#include "sql/schema/table_constraints.h"
 
 namespace quorate::sql {
 namespace {

@@ -9,8 +9,8 @@
 #include "sql/schema/definition_support.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_storage.h"
-#include "sql/writes/reference_check.h"
 #include "sql/writes/deferrable_keys.h"
+#include "sql/writes/reference_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -94,10 +94,14 @@ StoredConstraint translate_constraint(TransactionContext& context, const StoredT
 void check_keys_differ(const StoredTable& table) {
   for (const StoredConstraint& key : table.constraints) {
     const auto shares_index = [&](const StoredConstraint& other) {
-      return &other != &key && other.is_key() && std::ranges::equal(key.columns, other.columns, equals_ignoring_case);
+      return &other != &key && other.is_key() &&
+             std::ranges::equal(key.columns, other.columns, equals_ignoring_case);
     };
-    if (key.is_key() && (key.is_deferrable || key.has_equal_nulls) && std::ranges::any_of(table.constraints, shares_index))
-      throw SqlException(sqlstate::kFeatureNotSupported, "a second key on the columns of a key with DEFERRABLE or NULLS NOT DISTINCT is not supported");
+    if (key.is_key() && (key.is_deferrable || key.has_equal_nulls) &&
+        std::ranges::any_of(table.constraints, shares_index))
+      throw SqlException(
+          sqlstate::kFeatureNotSupported,
+          "a second key on the columns of a key with DEFERRABLE or NULLS NOT DISTINCT is not supported");
   }
 }
 

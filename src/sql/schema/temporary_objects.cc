@@ -21,20 +21,23 @@ std::vector<QualifiedName> list_relation_names(const StatementPlan& plan) {
   for (const ObjectPosition& position : list_object_positions(cursor)) {
     if (position.role != NameRole::kRelation && position.role != NameRole::kCreated) continue;
     cursor.set_index(position.index);
-    names.push_back(position.has_schema ? read_qualified_name(cursor) : QualifiedName{.name = cursor.read_name()});
+    names.push_back(position.has_schema ? read_qualified_name(cursor)
+                                        : QualifiedName{.name = cursor.read_name()});
   }
   return names;
 }
 
 bool may_name_temporary_object(const StatementPlan& plan) {
-  return plan.get_parsed().kind == StatementKind::kDdl && plan.get_text().find(kTemporarySchemaPrefix) != std::string::npos;
+  return plan.get_parsed().kind == StatementKind::kDdl &&
+         plan.get_text().find(kTemporarySchemaPrefix) != std::string::npos;
 }
 
 bool is_own_schema(TransactionContext& context, const std::string& name) {
   if (!is_temporary_name(name)) return false;
   CatalogStore& store = context.schema.get_store();
   const std::optional<CatalogEntry> schema = store.find_entry({kSchema}, name);
-  return !schema || get_owner_oid(*schema) == store.find_entry({kUser}, context.user).value_or(CatalogEntry()).oid;
+  return !schema ||
+         get_owner_oid(*schema) == store.find_entry({kUser}, context.user).value_or(CatalogEntry()).oid;
 }
 
 void run_drop(TransactionContext& context, std::string_view kind, const std::string& name) {
@@ -49,7 +52,8 @@ void drop_abandoned_schemas(TransactionContext& context, std::string_view new_sc
   // Anyone can write any name, and only the front end's have all parts.
   if (node.size() <= kTemporarySchemaPrefix.size()) return;
   for (const CatalogEntry& schema : context.schema.get_store().list_children(0, kSchema)) {
-    if (schema.name.starts_with(node) && schema.name < process && (context.role == Role::kAdmin || is_own_schema(context, schema.name)))
+    if (schema.name.starts_with(node) && schema.name < process &&
+        (context.role == Role::kAdmin || is_own_schema(context, schema.name)))
       run_drop(context, "SCHEMA", quote_identifier(schema.name));
   }
 }
@@ -62,15 +66,19 @@ bool changes_only_temporary_tables(TransactionContext& context, const StatementP
   if (TokenCursor cursor(plan.get_text()); cursor.accept_sequence({"DROP", "SCHEMA", "IF", "EXISTS"}))
     return is_own_schema(context, cursor.read_name()) && !cursor.peek_token().is(",");
   std::vector<QualifiedName> names = list_relation_names(plan);
-  if (names.empty() || (verb != "CREATE TABLE" && verb != "CREATE INDEX" && verb != "DROP TABLE" && verb != "ANALYZE")) return false;
+  if (names.empty() ||
+      (verb != "CREATE TABLE" && verb != "CREATE INDEX" && verb != "DROP TABLE" && verb != "ANALYZE"))
+    return false;
   // Its query is checked like any other.
   if (is_create_table_as(plan)) names.resize(1);
-  return std::ranges::all_of(names, [&](const QualifiedName& name) { return is_own_schema(context, name.schema); });
+  return std::ranges::all_of(names,
+                             [&](const QualifiedName& name) { return is_own_schema(context, name.schema); });
 }
 
 void prepare_temporary_schema(TransactionContext& context, const StatementPlan& plan) {
   if (plan.get_parsed().creates_temporary_object) {
-    throw SqlException(sqlstate::kFeatureNotSupported, "this temporary object is not supported: only a session's table, view or sequence is");
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "this temporary object is not supported: only a session's table, view or sequence is");
   }
   if (!may_name_temporary_object(plan)) return;
   const std::vector<QualifiedName> names = list_relation_names(plan);
@@ -78,10 +86,14 @@ void prepare_temporary_schema(TransactionContext& context, const StatementPlan& 
   if (names.empty() || !(verb.starts_with("CREATE") || verb.starts_with("ALTER"))) return;
   const std::string& subject_schema = names.front().schema;
   const bool is_temporary = is_temporary_name(subject_schema);
-  const auto has_other_lifetime = [&](const QualifiedName& name) { return is_temporary_name(name.schema) != is_temporary; };
-  if (!is_create_table_as(plan) && (!is_temporary || verb.ends_with(" TABLE")) && std::ranges::any_of(names, has_other_lifetime)) {
+  const auto has_other_lifetime = [&](const QualifiedName& name) {
+    return is_temporary_name(name.schema) != is_temporary;
+  };
+  if (!is_create_table_as(plan) && (!is_temporary || verb.ends_with(" TABLE")) &&
+      std::ranges::any_of(names, has_other_lifetime)) {
     throw SqlException(sqlstate::kInvalidTableDefinition,
-                       "a permanent object cannot depend on a temporary one, nor a temporary table refer to a permanent one");
+                       "a permanent object cannot depend on a temporary one, nor a temporary table refer to "
+                       "a permanent one");
   }
   CatalogStore& store = context.schema.get_store();
   if (!is_temporary || !verb.starts_with("CREATE") || store.find_entry({kSchema}, subject_schema)) return;
@@ -92,7 +104,8 @@ void prepare_temporary_schema(TransactionContext& context, const StatementPlan& 
 
 void complete_temporary_object(TransactionContext& context, const StatementPlan& plan, int64_t first_oid) {
   if (plan.get_parsed().verb != "CREATE TABLE" || !may_name_temporary_object(plan)) return;
-  std::optional<CatalogEntry> table = context.schema.get_store().find_entry({kTable}, list_relation_names(plan).front().get_stored_name());
+  std::optional<CatalogEntry> table =
+      context.schema.get_store().find_entry({kTable}, list_relation_names(plan).front().get_stored_name());
   if (!table || table->oid < first_oid || !is_temporary_name(table->name)) return;
   if (plan.get_text().ends_with(kDropOnCommitComment)) table->properties[kDropOnCommitProperty];
   context.schema.get_store().update_entry(*table);

@@ -1,6 +1,6 @@
-// A temporary object is an ordinary, replicated one in a schema that only its session searches. The schema's name
-// is kTemporarySchemaPrefix and "<node>_<start of its process>_<number>", in which the start has a fixed width.
-// See journal/temporary-tables.md.
+// A temporary object is an ordinary, replicated one in a schema that only its session searches. The schema's
+// name is kTemporarySchemaPrefix and "<node>_<start of its process>_<number>", in which the start has a fixed
+// width. See journal/temporary-tables.md.
 #pragma once
 
 #include "sql/plan_cache.h"

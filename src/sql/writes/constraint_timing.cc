@@ -25,7 +25,8 @@ std::vector<KeyReference> list_deferrable_keys(TransactionContext& context, bool
     StoredTable table = parse_stored_table(object.sql);
     name_constraints(table, split_stored_name(context.schema, table.name).name);
     for (StoredConstraint& key : table.constraints) {
-      if (!key.is_key() && key.is_deferrable && key.is_deferred == is_deferred) keys.push_back({table.name, std::move(key)});
+      if (!key.is_key() && key.is_deferrable && key.is_deferred == is_deferred)
+        keys.push_back({table.name, std::move(key)});
     }
   }
   return keys;
@@ -62,7 +63,8 @@ void set_constraint_timing(TransactionContext& context, TokenCursor& cursor) {
 }
 
 void check_immediate_keys(TransactionContext& context) {
-  if (!context.reported_keys.empty()) [[unlikely]] check_reported_keys(context, /*includes_deferred=*/false);
+  if (!context.reported_keys.empty()) [[unlikely]]
+    check_reported_keys(context, /*includes_deferred=*/false);
   const ConstraintTiming& timing = context.constraint_timing;
   if ((!timing.is_immediate_by_default && timing.is_immediate_by_name.empty()) ||
       !has_deferred_violation(context))

@@ -10,7 +10,8 @@
 namespace quorate::sql {
 namespace {
 
-[[noreturn]] void throw_duplicate(TransactionContext& context, const std::string& table, const StoredConstraint& key) {
+[[noreturn]] void throw_duplicate(TransactionContext& context, const std::string& table,
+                                  const StoredConstraint& key) {
   Error error{.sqlstate = sqlstate::kUniqueViolation,
               .message = "duplicate key value violates unique constraint " + quote_for_message(key.name)};
   error.table = split_stored_name(context.schema, table).name;
@@ -22,9 +23,11 @@ namespace {
 const StoredConstraint* find_key(TransactionContext& context, const std::string& index) {
   const StoredTable& table = context.schema.get_table_keys(index).table;
   std::vector<std::string> columns;
-  for (const Row& row : run_pragma(context.connection, "index_info", index)) columns.push_back(get_text(row[2]));
+  for (const Row& row : run_pragma(context.connection, "index_info", index))
+    columns.push_back(get_text(row[2]));
   const auto key = std::ranges::find_if(table.constraints, [&](const StoredConstraint& constraint) {
-    return constraint.is_key() && constraint.is_deferrable && std::ranges::equal(constraint.columns, columns, equals_ignoring_case);
+    return constraint.is_key() && constraint.is_deferrable &&
+           std::ranges::equal(constraint.columns, columns, equals_ignoring_case);
   });
   return key != table.constraints.end() ? &*key : nullptr;
 }
@@ -38,11 +41,12 @@ bool is_deferred(const ConstraintTiming& timing, const StoredConstraint& key) {
 }  // namespace
 
 void register_duplicate_function(TransactionContext& context) {
-  context.connection.register_function("quorate_internal_duplicate", -1, 0, [&context](std::span<Value> arguments) {
-    MemoryBudget::charge_bytes(arguments.size() * sizeof(Value) + count_content_bytes(arguments));
-    context.reported_keys[get_text(arguments[0])].emplace_back(arguments.begin() + 1, arguments.end());
-    return Value();
-  });
+  context.connection.register_function(
+      "quorate_internal_duplicate", -1, 0, [&context](std::span<Value> arguments) {
+        MemoryBudget::charge_bytes(arguments.size() * sizeof(Value) + count_content_bytes(arguments));
+        context.reported_keys[get_text(arguments[0])].emplace_back(arguments.begin() + 1, arguments.end());
+        return Value();
+      });
 }
 
 void check_reported_keys(TransactionContext& context, bool includes_deferred) {
@@ -54,9 +58,11 @@ void check_reported_keys(TransactionContext& context, bool includes_deferred) {
     const std::string& table = context.schema.get_table_keys(index).table.name;
     std::vector<std::string> conditions;
     for (const std::string& column : key->columns) conditions.push_back(quote_identifier(column) + " = ?");
-    const std::string query = fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1 OFFSET 1", quote_identifier(table), fmt::join(conditions, " AND "));
+    const std::string query = fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1 OFFSET 1",
+                                          quote_identifier(table), fmt::join(conditions, " AND "));
     for (const Row& row : rows) {
-      if (row.size() == conditions.size() && !context.connection.run_query(query, row).empty()) throw_duplicate(context, table, *key);
+      if (row.size() == conditions.size() && !context.connection.run_query(query, row).empty())
+        throw_duplicate(context, table, *key);
     }
     // ROLLBACK TO could bring the duplicate of an earlier statement back.
     return !key->is_deferred && !context.has_deferred_keys;
@@ -65,9 +71,13 @@ void check_reported_keys(TransactionContext& context, bool includes_deferred) {
 
 void check_no_duplicates(TransactionContext& context, const std::string& table, const StoredConstraint& key) {
   std::vector<std::string> conditions;
-  for (const std::string& column : key.columns) conditions.push_back(quote_identifier(column) + " IS NOT NULL");
-  if (!context.connection.run_query(fmt::format("SELECT 1 FROM {} WHERE {} GROUP BY {} HAVING count(*) > 1 LIMIT 1", quote_identifier(table),
-                                                fmt::join(conditions, " AND "), quote_identifiers(key.columns))).empty())
+  for (const std::string& column : key.columns)
+    conditions.push_back(quote_identifier(column) + " IS NOT NULL");
+  if (!context.connection
+           .run_query(fmt::format("SELECT 1 FROM {} WHERE {} GROUP BY {} HAVING count(*) > 1 LIMIT 1",
+                                  quote_identifier(table), fmt::join(conditions, " AND "),
+                                  quote_identifiers(key.columns)))
+           .empty())
     throw_duplicate(context, table, key);
 }
 

@@ -1,6 +1,6 @@
-// The index of a DEFERRABLE unique key accepts duplicates, and SQLite reports each key that a write finds in it.
-// Only those keys are looked up when the statement or the transaction ends, so one that has been rolled back or
-// corrected does no harm. See patches/sqlite/unique-key-options.patch.
+// The index of a DEFERRABLE unique key accepts duplicates, and SQLite reports each key that a write finds in
+// it. Only those keys are looked up when the statement or the transaction ends, so one that has been rolled
+// back or corrected does no harm. See patches/sqlite/unique-key-options.patch.
 #pragma once
 
 #include "sql/transaction_context.h"

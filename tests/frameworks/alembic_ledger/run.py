@@ -35,7 +35,8 @@ for migrate, revision in (command.upgrade, "head"), (command.downgrade, "base"),
         config.attributes.update(connection=connection, metadata=Base.metadata)
         migrate(config, revision)
 with engine.connect() as connection:
-    print(compare_metadata(MigrationContext.configure(connection, opts={"compare_type": True}), Base.metadata))
+    context = MigrationContext.configure(connection, opts={"compare_type": True})
+    print(compare_metadata(context, Base.metadata))
 
 with orm.Session(engine) as session, session.begin():
     session.add(Account(name="cash", entries=[Entry(amount=Decimal("-12.50"))]))

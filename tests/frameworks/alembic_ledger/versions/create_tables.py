@@ -5,7 +5,8 @@ revision, down_revision = "1", None
 
 
 def upgrade():
-    op.create_table("accounts", sa.Column("id", sa.Integer, primary_key=True), sa.Column("name", sa.String(20)))
+    op.create_table("accounts", sa.Column("id", sa.Integer, primary_key=True),
+                    sa.Column("name", sa.String(20)))
     op.create_table("entries", sa.Column("id", sa.BigInteger, primary_key=True),
                     sa.Column("account_id", sa.Integer), sa.Column("amount", sa.Integer, nullable=False),
                     sa.Column("state", sa.Enum("open", "paid", name="entry_state"), server_default="open"))
