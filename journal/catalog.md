@@ -46,4 +46,4 @@ gets its arguments from an enclosing query, which gives PostgreSQL's rule that a
 
 - A view or an index of a release up to e1da65a has no source, and `pg_dump` shows its translation. An inverse translator cannot be verified, because today's translation of the right source differs from the stored one.
 - `DROP DATABASE` is refused. Request IDs and jobs would outlive it, so a retry in the new database would get a result from the old one.
-- Domains, composite types, `currval`, `lastval`, `DO` and writes through simple views are refused.
+- Domains, composite types, `currval`, `lastval` and writes through simple views are refused.

@@ -208,3 +208,26 @@ def test_sizes_count_rows_overflow_pages_and_indexes(connection, table):
         {"t": table}).fetchone()
     assert 30e6 < table_bytes < 40e6 and 300e3 < index_bytes < 700e3
     assert total_bytes == table_bytes + index_bytes
+
+
+def test_do_block_makes_changes_conditional(connection, table):
+    for _ in range(2):
+        connection.execute(f"""
+            DO $$ BEGIN CREATE TYPE {table}_state AS ENUM ('a');
+                  EXCEPTION WHEN duplicate_table OR duplicate_object THEN NULL; END $$;
+            DO $$ BEGIN ALTER TABLE {table} ADD CONSTRAINT k FOREIGN KEY (id) REFERENCES {table};
+                  EXCEPTION WHEN duplicate_object THEN NULL; END $$;
+            DO $$ BEGIN
+              IF NOT EXISTS (SELECT FROM information_schema.columns
+                             WHERE table_name = '{table}' AND column_name = 'n') THEN
+                ALTER TABLE {table} ADD n INT; INSERT INTO {table} VALUES (1, 'a', 1);
+              ELSE
+                UPDATE {table} SET n = n + 10;
+              END IF;
+            END $$""")
+    with expect_sqlstate("42701"):  # The handler cannot undo the DELETE.
+        connection.execute(f"""DO $$ BEGIN DELETE FROM {table}; ALTER TABLE {table} ADD n INT;
+                               EXCEPTION WHEN duplicate_column THEN NULL; END $$""")
+    with expect_sqlstate("0A000"):
+        connection.execute(f"DO $$ BEGIN DELETE FROM {table}; RAISE NOTICE 'done'; END $$")
+    assert connection.execute(f"TABLE {table}").fetchall() == [(1, "a", 11)]

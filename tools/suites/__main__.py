@@ -57,10 +57,10 @@ def run_database(is_postgres: bool) -> Iterator[str]:
             yield cluster.nodes[0].connection_string
 
 
-def describe_django_database(connection_string: str) -> dict[str, object]:
+def describe_django_database(connection_string: str, migrates: bool) -> dict[str, object]:
     login = conninfo_to_dict(connection_string)
     return {"ENGINE": "django.db.backends.postgresql", "NAME": login["dbname"],
-            "TEST": {"NAME": login["dbname"], "MIGRATE": False},
+            "TEST": {"NAME": login["dbname"], "MIGRATE": migrates},
             **{name.upper(): login.get(name, "") for name in ("host", "port", "user", "password")}}
 
 
@@ -69,7 +69,8 @@ def run_django(directory: Path, labels: list[str], is_postgres: bool) -> collect
     name = labels[0].replace(".", "_")
     log_file = directory / f"django_{name}.log"
     with run_database(is_postgres) as default, run_database(is_postgres) as other, log_file.open("w") as log:
-        databases = {"default": describe_django_database(default), "other": describe_django_database(other)}
+        databases = {alias: describe_django_database(connection_string, migrates="migrations" in labels)
+                     for alias, connection_string in [("default", default), ("other", other)]}
         (directory / f"settings_{name}.py").write_text(
             f"DATABASES = {databases!r}\nSECRET_KEY = 'test'\nUSE_TZ = False\n"
             "PASSWORD_HASHERS = ['django.contrib.auth.hashers.MD5PasswordHasher']\n")

@@ -42,13 +42,13 @@ std::string format_typed_literal(Schema& schema, const Token& literal, Type type
   return format_constant(schema, std::get<std::string>(value), type);
 }
 
-// From the names of types and sequences. qualify_default restores it.
+// From the names of types, functions and sequences. qualify_default restores it.
 std::string remove_public_schema(std::string_view expression) {
   const TokenCursor cursor(expression);
   std::vector<TextEdit> edits;
-  for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
-    if (cursor.get_token(index - 1).is("::") && token.is("public") && cursor.get_token(index + 1).is("."))
+    if (token.is("public") && cursor.get_token(index + 1).is(".") && (cursor.get_token(index - 1).is("::") || cursor.get_token(index + 3).is("(")))
       edits.push_back({{index, index + 2}, ""});
     if (cursor.get_token(index - 2).is("nextval") && token.text.starts_with("'public."))
       edits.push_back({{index, index + 1}, "'" + std::string(split_once(token.text, '.').second)});

@@ -168,7 +168,7 @@ std::string format_acl(const std::map<int64_t, Privileges>& grants, int64_t owne
 }
 
 Value format_object_acl(const CatalogEntry& object, std::span<const CatalogEntry> users) {
-  if (read_properties(object, kGrantPrefix).empty() && read_properties(object, kRevocationPrefix).empty())
+  if (object.oid != kPublicSchemaOid && read_properties(object, kGrantPrefix).empty() && read_properties(object, kRevocationPrefix).empty())
     return {};
   return format_acl(list_grants(object), get_owner_oid(object), users);
 }

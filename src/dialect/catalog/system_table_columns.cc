@@ -93,6 +93,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_partitioned_table", 3350,
      "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector partclass:oidvector "
      "partcollation:oidvector partexprs"},
+    {"pg_policies", 12018, "schemaname tablename policyname permissive roles:_name cmd qual with_check"},
     {"pg_policy", 3256,
      "oid:oid polname polrelid:oid polcmd:char polpermissive:bool polroles:_oid polqual polwithcheck"},
     {"pg_proc", 1255,

@@ -100,7 +100,7 @@ class Inliner {
                                std::ranges::all_of(arguments_, [&](const std::string& argument) {
                                  return find_volatility(argument, schema_) == Volatility::kNone;
                                });
-    if (function_.returns_set) return fmt::format("unnest(ARRAY{})", format_rows(name_));
+    if (function_.returns_set) return fmt::format(R"("?named"(unnest(ARRAY{}), {}))", format_rows(name_), quote_literal(name_));
     if (!is_expression) return format_rows(name_);
     const auto get_argument = [&](size_t index) { return arguments_[index]; };
     const std::string value = format_cast(format_body(1, get_argument, true), function_.result_sql);

@@ -76,10 +76,6 @@ void check_single_type(const TokenCursor& cursor, TokenRange type_range) {
 }
 
 void check_table_syntax(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table) {
-  for (const ColumnDefinition& column : table.columns) {
-    if (const uint32_t name_index = column.type_range.begin - 1; cursor.get_token(name_index).is("LIKE"))
-      cursor.throw_unsupported(name_index, "LIKE in a table's definition", "List the columns.");
-  }
   for (const Constraint& constraint : table.constraints) {
     check_actions(cursor, table, constraint);
     check_key_types(table, constraint);

@@ -196,7 +196,7 @@ class PositionFinder {
 
   void find_in_table_definition(uint32_t index) {
     const Token& token = get_token(index);
-    if (token.is("REFERENCES")) {
+    if (token.is("REFERENCES") || (token.is("LIKE") && get_token(index - 1).is_any({"(", ","}))) {
       add_name(index + 1, kRelation);
     } else if (token.is("BY") && get_token(index - 1).is("OWNED") && !get_token(index + 1).is("NONE")) {
       add_name(index + 1, kRelation, 2);

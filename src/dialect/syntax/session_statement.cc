@@ -148,8 +148,12 @@ bool parse_set(TokenCursor& cursor, ParsedStatement& statement) {
   if (has_keyword_syntax && setting.name == "timezone" && cursor.accept_token("INTERVAL")) {
     setting.value = read_interval_time_zone(cursor);
   } else if (!cursor.accept_token("DEFAULT") && !(has_keyword_syntax && cursor.accept_token("LOCAL"))) {
-    setting.value = read_setting_item(cursor);
-    while (cursor.accept_token(",")) *setting.value += ", " + read_setting_item(cursor);
+    const auto read_item = [&] {
+      const bool keeps_quotes = setting.name == "search_path" && cursor.peek_token().kind == TokenKind::kQuotedIdentifier;
+      return keeps_quotes ? std::string(cursor.read_token().text) : read_setting_item(cursor);
+    };
+    setting.value = read_item();
+    while (cursor.accept_token(",")) *setting.value += ", " + read_item();
   }
   return set_result(statement, StatementKind::kSet, "SET", std::move(setting));
 }

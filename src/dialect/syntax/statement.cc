@@ -287,8 +287,9 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
     statement.verb = read_definition_verb(cursor, statement);
     statement.reads_settings |= statement.verb.ends_with(" DATABASE");
     if (statement.verb == "CREATE TABLE" && has_locking_clause(cursor)) statement.locking = Locking::kRows;
-  } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT", "GRANT", "REVOKE"})) {
+  } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT", "GRANT", "REVOKE", "DO"})) {
     statement.verb = to_upper(first.text);
+    statement.reads_settings |= first.is("DO");
   } else if (first.is("SET") && cursor.peek_token(1).is("CONSTRAINTS")) {
     statement.verb = "SET CONSTRAINTS";
   } else if (is_extended_truncation(cursor)) {
@@ -303,7 +304,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "DO", "MERGE"})) {
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "LISTEN", "NOTIFY", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();

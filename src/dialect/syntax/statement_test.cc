@@ -61,7 +61,7 @@ TEST(StatementTest, RefusesWithSqlstate) {
       {"PRAGMA foreign_keys = 0", "0A000"},
       {"ATTACH 'f' AS d", "0A000"},
       {"ALTER TRIGGER t", "0A000"},
-      {"CREATE TEMP TABLE t (a)", "0A000"},
+      {"CREATE TEMP TRIGGER t", "0A000"},
       {"COPY t FROM 'file'", "0A000"},
       {"COPY (SELECT enqueue('p')) TO STDOUT", "0A000"},
       {"COPY t TO STDOUT (FORMAT binary)", "0A000"},

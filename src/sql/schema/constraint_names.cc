@@ -33,6 +33,8 @@ void name_unique_constraint(SchemaCache& schema, Error& error) {
                                                 : has_columns(key, error.column));
   });
   if (names.empty()) return;
+  // Prisma reads the columns from here. SQLite does not report their values.
+  if (!error.table.empty()) error.detail = "Key (" + error.column + ") already exists.";
   error.table = keys.name;
   error.constraint = names.front();
 }

@@ -93,6 +93,7 @@ std::string NameQualifier::qualify_names(const TextWithPath& statement) {
   const TokenCursor cursor(statement.text);
   const bool starts_with_public = !path.schemas.empty() && path.schemas.front() == kPublicSchema;
   if (!starts_with_public) check_sequence_arguments(cursor);
+  if (!starts_with_public && cursor.get_token(0).is("DO")) cursor.throw_unsupported(0, "DO under this search_path");
   std::vector<TextEdit> edits;
   const auto add_schema = [&](uint32_t index, const std::string& schema) {
     edits.push_back(

@@ -20,6 +20,8 @@
 #include "sql/writes/constraint_timing.h"
 #include "sql/writes/deferrable_keys.h"
 #include "sqlite/authorizer.h"
+#include "sql/schema/do_block.h"
+#include "sql/schema/table_copy.h"
 
 namespace quorate::sql {
 namespace {
@@ -150,6 +152,13 @@ bool is_create_table_as(const StatementPlan& plan) {
 std::string change_schema(TransactionContext& context, StatementPlan& plan,
                           std::span<const Value> parameters) {
   const ParsedStatement& parsed = plan.get_parsed();
+  if (const std::vector<std::string> statements = expand_like_clauses(context, plan); !statements.empty()) {
+    for (const std::string& statement : statements) {
+      StatementPlan part(statement, {});
+      remove_error_position([&] { change_schema(context, part, {}); });
+    }
+    return parsed.verb;
+  }
   context.check_may_write(parsed.verb, get_required_role(context, plan));
   const auto* procedure = std::get_if<ProcedureDetails>(&parsed.details);
   const auto* user = std::get_if<UserDetails>(&parsed.details);
@@ -157,6 +166,11 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
   std::string tag = parsed.verb;
   // SQLite reuses free pages, so VACUUM has nothing to do.
   if (tag == "VACUUM") return tag;
+  if (tag == "DO") {
+    TokenCursor cursor(text);
+    run_do_block(context, cursor);
+    return tag;
+  }
   if (tag == "SET CONSTRAINTS") {
     TokenCursor cursor(text);
     set_constraint_timing(context, cursor);

@@ -25,9 +25,9 @@ async function main() {
       await account.increment({ balance: amount }, { transaction });
     });
   }
-  await Account.create({ name: 'cash' }).catch((error) => console.log(error.name, error.fields));
+  await Account.create({ name: 'cash' }).catch((error) => console.log(error.name));
   await Account.upsert({ name: 'tax' });
-  console.log((await Account.findOrCreate({ where: { name: 'fees' } }))[1]);
+  console.log((await Account.findCreateFind({ where: { name: 'fees' } }))[1]);
   const accounts = await Account.findAll(
     { include: { model: Entry, where: { 'details.kind': 'rent' } }, order: ['name'], limit: 5 });
   console.log(accounts.map(({ name, balance, entries }) => [name, balance, entries.length]));
