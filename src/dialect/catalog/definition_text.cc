@@ -48,7 +48,8 @@ std::string remove_public_schema(std::string_view expression) {
   std::vector<TextEdit> edits;
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
-    if (token.is("public") && cursor.get_token(index + 1).is(".") && (cursor.get_token(index - 1).is("::") || cursor.get_token(index + 3).is("(")))
+    if (token.is("public") && cursor.get_token(index + 1).is(".") &&
+        (cursor.get_token(index - 1).is("::") || cursor.get_token(index + 3).is("(")))
       edits.push_back({{index, index + 2}, ""});
     if (cursor.get_token(index - 2).is("nextval") && token.text.starts_with("'public."))
       edits.push_back({{index, index + 1}, "'" + std::string(split_once(token.text, '.').second)});

@@ -149,7 +149,8 @@ bool parse_set(TokenCursor& cursor, ParsedStatement& statement) {
     setting.value = read_interval_time_zone(cursor);
   } else if (!cursor.accept_token("DEFAULT") && !(has_keyword_syntax && cursor.accept_token("LOCAL"))) {
     const auto read_item = [&] {
-      const bool keeps_quotes = setting.name == "search_path" && cursor.peek_token().kind == TokenKind::kQuotedIdentifier;
+      const bool keeps_quotes =
+          setting.name == "search_path" && cursor.peek_token().kind == TokenKind::kQuotedIdentifier;
       return keeps_quotes ? std::string(cursor.read_token().text) : read_setting_item(cursor);
     };
     setting.value = read_item();

@@ -14,7 +14,8 @@ constexpr int kMaxNestingDepth = 32;
   throw SqlException(Error{
       .sqlstate = sqlstate::kFeatureNotSupported,
       .message = fmt::format(R"(PL/pgSQL is not supported at or near "{:.40}")", cursor.peek_token().text),
-      .hint = "DO takes only schema changes, writes, IF, and EXCEPTION WHEN duplicate_object THEN NULL or the like."});
+      .hint = "DO takes only schema changes, writes, IF, and EXCEPTION WHEN duplicate_object THEN NULL or "
+              "the like."});
 }
 
 const char* read_condition_code(TokenCursor& cursor) {
@@ -57,7 +58,8 @@ class BlockRunner {
   using State = std::pair<int64_t, std::vector<Row>>;
 
   State read_state() const {
-    return {sqlite3_total_changes64(context_.connection.get_handle()), context_.connection.run_query("SELECT sql FROM sqlite_schema")};
+    return {sqlite3_total_changes64(context_.connection.get_handle()),
+            context_.connection.run_query("SELECT sql FROM sqlite_schema")};
   }
 
   std::set<std::string> read_handlers() {
@@ -76,7 +78,8 @@ class BlockRunner {
     while (!cursor_.peek_token().is_any({"END", "ELSE", "ELSIF", "EXCEPTION"})) {
       if (depth < kMaxNestingDepth && cursor_.accept_token("IF")) {
         read_branches(runs, depth + 1);
-      } else if (cursor_.peek_token().is_any({"CREATE", "ALTER", "DROP", "COMMENT", "GRANT", "REVOKE", "INSERT", "UPDATE", "DELETE"})) {
+      } else if (cursor_.peek_token().is_any({"CREATE", "ALTER", "DROP", "COMMENT", "GRANT", "REVOKE",
+                                              "INSERT", "UPDATE", "DELETE"})) {
         const std::string text(cursor_.get_text(skip_terms_until(cursor_, {";"})));
         if (runs) run_statement(text);
       } else if (!cursor_.accept_token("NULL")) {
@@ -90,7 +93,10 @@ class BlockRunner {
     do {
       const std::string_view condition = cursor_.get_text(skip_terms_until(cursor_, {"THEN"}));
       cursor_.expect_token("THEN");
-      const bool is_taken = runs && StatementPlan(fmt::format("SELECT 1 WHERE {}", condition), {}).compile(context_).run({}, nullptr) != 0;
+      const bool is_taken =
+          runs &&
+          StatementPlan(fmt::format("SELECT 1 WHERE {}", condition), {}).compile(context_).run({}, nullptr) !=
+              0;
       read_statements(is_taken, depth);
       runs &= !is_taken;
     } while (cursor_.accept_token("ELSIF"));
@@ -105,7 +111,8 @@ class BlockRunner {
     const auto* user = std::get_if<UserDetails>(&parsed.details);
     // Only a top-level statement has its password hashed.
     if (parsed.request_id || parsed.parameter_count != 0 || (user != nullptr && user->password))
-      throw SqlException(sqlstate::kFeatureNotSupported, "a request ID, a parameter or a password in DO is not supported");
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         "a request ID, a parameter or a password in DO is not supported");
     if (parsed.kind == StatementKind::kWrite) return void(plan.compile(context_).run({}, nullptr));
     change_schema(context_, plan, {});
     context_.schema.clear();

@@ -6,6 +6,7 @@
 #include "sql/procedure.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/do_block.h"
 #include "sql/schema/function_definition.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/name_checks.h"
@@ -14,14 +15,13 @@
 #include "sql/schema/relation_alteration.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
+#include "sql/schema/table_copy.h"
 #include "sql/schema/temporary_objects.h"
 #include "sql/schema/truncation.h"
 #include "sql/schema/user_change.h"
 #include "sql/writes/constraint_timing.h"
 #include "sql/writes/deferrable_keys.h"
 #include "sqlite/authorizer.h"
-#include "sql/schema/do_block.h"
-#include "sql/schema/table_copy.h"
 
 namespace quorate::sql {
 namespace {

@@ -14,7 +14,8 @@ namespace {
 using CopiedParts = std::set<std::string>;
 
 CopiedParts read_copied_parts(TokenCursor& cursor) {
-  const CopiedParts all_parts = {"comments", "compression", "constraints", "defaults", "generated", "identity", "indexes", "statistics", "storage"};
+  const CopiedParts all_parts = {"comments", "compression", "constraints", "defaults", "generated",
+                                 "identity", "indexes",     "statistics",  "storage"};
   CopiedParts parts;
   while (cursor.peek_token().is_any({"INCLUDING", "EXCLUDING"})) {
     const bool includes = cursor.read_token().is("INCLUDING");
@@ -29,7 +30,8 @@ CopiedParts read_copied_parts(TokenCursor& cursor) {
   return parts;
 }
 
-std::string format_column(Schema& schema, const CatalogColumn& column, const CopiedParts& parts, bool is_table) {
+std::string format_column(Schema& schema, const CatalogColumn& column, const CopiedParts& parts,
+                          bool is_table) {
   std::string sql = quote_identifier(column.name) + " " + format_written_type(schema, column.type);
   if (const LocaleCode code = get_locale_code(column.collation); column.collation != TextCollation::kDefault)
     sql += " COLLATE " + quote_identifier(code != 0 ? format_collation_name(code) : "C");
@@ -37,15 +39,19 @@ std::string format_column(Schema& schema, const CatalogColumn& column, const Cop
   if (column.identity != '\0' && parts.contains("identity"))
     sql += fmt::format(" GENERATED {} AS IDENTITY", column.identity == 'a' ? "ALWAYS" : "BY DEFAULT");
   if (column.generated != '\0' && parts.contains("generated"))
-    sql += fmt::format(" GENERATED ALWAYS AS ({}){}", column.default_text, column.generated == 's' ? " STORED" : "");
-  if (column.generated == '\0' && !column.default_text.empty() && parts.contains("defaults")) sql += " DEFAULT " + column.default_text;
+    sql += fmt::format(" GENERATED ALWAYS AS ({}){}", column.default_text,
+                       column.generated == 's' ? " STORED" : "");
+  if (column.generated == '\0' && !column.default_text.empty() && parts.contains("defaults"))
+    sql += " DEFAULT " + column.default_text;
   return sql;
 }
 
 // `cursor` is behind LIKE. Appends the statements for the indexes of `table` to `statements`.
-std::string expand_clause(TransactionContext& context, TokenCursor& cursor, std::string_view table, std::vector<std::string>& statements) {
-  const std::string name =
-      get_relation_entry(context, read_qualified_name(cursor).get_stored_name(), {ObjectKind::kTable, ObjectKind::kView}).name;
+std::string expand_clause(TransactionContext& context, TokenCursor& cursor, std::string_view table,
+                          std::vector<std::string>& statements) {
+  const std::string name = get_relation_entry(context, read_qualified_name(cursor).get_stored_name(),
+                                              {ObjectKind::kTable, ObjectKind::kView})
+                               .name;
   check_privileges(context, ObjectKind::kTable, name, kSelect);
   const CopiedParts parts = read_copied_parts(cursor);
   const CatalogRelation& source = *context.schema.get_catalog().find_relation(name);
@@ -55,13 +61,16 @@ std::string expand_clause(TransactionContext& context, TokenCursor& cursor, std:
   for (const CatalogConstraint* constraint : source.constraints) {
     const StoredConstraint& definition = constraint->definition;
     const std::string sql = format_constraint(*constraint, /*is_pretty=*/false, /*qualifies_public=*/false);
-    if (definition.is_key() && parts.contains("indexes")) statements.push_back(fmt::format("ALTER TABLE {} ADD {}", table, sql));
+    if (definition.is_key() && parts.contains("indexes"))
+      statements.push_back(fmt::format("ALTER TABLE {} ADD {}", table, sql));
     if (definition.kind == ConstraintKind::kCheck && parts.contains("constraints"))
-      statements.push_back(fmt::format("ALTER TABLE {} ADD CONSTRAINT {} {}", table, quote_identifier(definition.name), sql));
+      statements.push_back(
+          fmt::format("ALTER TABLE {} ADD CONSTRAINT {} {}", table, quote_identifier(definition.name), sql));
   }
   for (const CatalogRelation* index : source.indexes) {
     if (index->entry.parent_oid == 0 || !parts.contains("indexes")) continue;
-    statements.push_back(fmt::format("CREATE {}INDEX ON {} {}", index->is_unique ? "UNIQUE " : "", table, get_index_body(format_index(*index, false))));
+    statements.push_back(fmt::format("CREATE {}INDEX ON {} {}", index->is_unique ? "UNIQUE " : "", table,
+                                     get_index_body(format_index(*index, false))));
   }
   return fmt::to_string(fmt::join(items, ", "));
 }
