@@ -32,7 +32,8 @@ Overwriting pages as they arrive would leave no usable copy after a failure. A s
 A delta fits any checkpoint between its base and its result. A node that keeps running may pass the result, so it suspends its checkpoints at the end of the transfer, and asks for one more round if it has.
 
 The source's checkpoint can be older than the base. Its next one then has many pages that the receiver has, 75% of a test's database, so the copy skips the writes up to the base. My first version of that filter also skipped
-page 1, which the copy had already read in its older version, and a restore lost an index. The seeded test had never put the source behind the base. Two cluster tests found it.
+page 1, which the copy had already read in its older version, and a restore lost an index. The seeded test had never put the source behind the base. Two cluster tests found it. A third showed that the source dropped
+a requested page that lay past the end of its older checkpoint.
 
 ## Records
 

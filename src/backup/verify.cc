@@ -40,7 +40,7 @@ auto run_for_each_node(std::set<std::string>& names, std::vector<std::string>& p
   return results;
 }
 
-void compare_copies(ClusterClient& cluster, const std::vector<Source>& sources, std::set<std::string> names,
+void compare_copies(ClusterClient& cluster, const std::vector<Source>& sources, std::set<std::string>& names,
                     const VerifyOptions& options, Verification& result) {
   const OutputDirectory scratch(options.scratch_directory);
   report_step("copying {} nodes to {}", names.size(), scratch.get_path().string());

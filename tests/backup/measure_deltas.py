@@ -7,7 +7,6 @@ import argparse
 import contextlib
 import os
 import re
-import shutil
 import subprocess
 import tempfile
 import time
@@ -130,7 +129,7 @@ def run_burst(deployment: Deployment, rate: int, seconds: int) -> Iterator[None]
     """Its clients avoid c1. The block should end before the burst does."""
     ports = zip("abc", (deployment.nodes[index].sql_port for index in (0, 1, 1)))
     command = [str(BINARY), "bench", "--drop-tables", "--rate", str(rate), "--seconds", str(seconds),
-               "--node", *(f"{site}=127.0.0.1:{port}" for site, port in ports)]
+               *(f"--node={site}=127.0.0.1:{port}" for site, port in ports)]
     environment = {**os.environ, "PGUSER": "admin", "PGPASSWORD": PASSWORD, "PGDATABASE": "ledger"}
     master = deployment.nodes[0]
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
@@ -149,13 +148,14 @@ def run_burst(deployment: Deployment, rate: int, seconds: int) -> Iterator[None]
 
 
 def run_measurements(directory: Path, options: argparse.Namespace) -> None:
-    write_sqlite_file(directory / "data.sqlite", options.size_mib)
-    run_quorate("import", "--input", directory / "data.sqlite", "--output", directory / "imported")
-    (directory / "data.sqlite").unlink()
+    imported = options.imported or directory / "imported"
+    if not imported.exists():
+        write_sqlite_file(directory / "data.sqlite", options.size_mib)
+        run_quorate("import", "--input", directory / "data.sqlite", "--output", imported)
+        (directory / "data.sqlite").unlink()
     with Deployment(directory, ["a1", "b1", "c1"]) as deployment:
         deployment.set_keys(memory_limit="4GiB", log_retention="1MiB", preferred_master_site="a")
-        deployment.start_from_backup(directory / "imported")
-        shutil.rmtree(directory / "imported")
+        deployment.start_from_backup(imported)
         measurements = Measurements(deployment, directory, options.size_mib)
         print(f"{find_database_file(measurements.node).stat().st_size >> 20} MiB of pages")
         start_time = time.monotonic()
@@ -177,5 +177,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size-mib", type=int, default=4000)
     parser.add_argument("--rate", type=int, default=40000)
+    parser.add_argument("--imported", type=Path, help="keeps the imported data here, for further runs")
     with tempfile.TemporaryDirectory() as temporary_directory:
         run_measurements(Path(temporary_directory), parser.parse_args())

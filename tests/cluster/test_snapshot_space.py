@@ -8,9 +8,8 @@ from support.small_disk import start_damaged_node_on_small_disk, try_query
 from support.waiting import wait_until
 
 
-def change_on_peers(deployment, statement):
-    """Also overwrites the page that is damaged on the stopped node, so that it needs a delta."""
-    deployment.nodes[0].query(f"UPDATE notes SET body = 'later note'; {statement}")
+def restart_peers(deployment):
+    """So their database files have the present pages."""
     for peer in deployment.nodes[:-1]:
         try_query(peer)
     for peer in deployment.nodes[:-1]:
@@ -19,12 +18,25 @@ def change_on_peers(deployment, statement):
         deployment.start_node(peer)
 
 
+def change_on_peers(deployment, statement):
+    """Also overwrites the page that is damaged on the stopped node, so that it needs a delta."""
+    deployment.nodes[0].query(f"UPDATE notes SET body = 'later note'; {statement}")
+    restart_peers(deployment)
+
+
 @pytest.mark.parametrize("node_names", [("a1", "b1", "c1"), ("a1", "b1")])
 def test_page_is_repaired_in_place(deploy, tmp_path, node_names):
-    node = start_damaged_node_on_small_disk(deploy(*node_names), tmp_path)
+    deployment = deploy(*node_names)
+    node = start_damaged_node_on_small_disk(deployment, tmp_path, lambda: restart_peers(deployment))
     wait_until(lambda: try_query(node) == [("stored note",)], "the node is intact")
     wait_until(lambda: try_query(node, "INSERT INTO images VALUES (NULL) RETURNING 1"), "the node votes")
     assert "restarting" not in node.read_log()
+
+
+def test_one_delta_brings_a_page_that_the_peers_have_only_in_memory(deploy, tmp_path):
+    node = start_damaged_node_on_small_disk(deploy("a1", "b1", "c1"), tmp_path)
+    wait_until(lambda: try_query(node) == [("stored note",)], "c1 is intact")
+    assert node.read_log().count("this node's data is damaged: page") == 1
 
 
 def test_small_delta_fits(deploy, tmp_path):

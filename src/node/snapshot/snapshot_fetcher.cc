@@ -199,8 +199,8 @@ SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds 
     if (!snapshot && kinds != CopyKinds::kDelta) snapshot = transfer.receive_full_copy();
     if (!snapshot) return Failure::kOther;
     if (!is_stalled) {
-      storage::set_is_repair_possible(true);  // Ends the trimming of the log.
       check_log_reaches(snapshot->position.index);
+      storage::set_is_repair_possible(true);  // Ends the trimming of the log.
     }
     install_snapshot(client, *snapshot);
   } catch (const NoSpaceError& error) {

@@ -90,10 +90,10 @@ void SnapshotSource::close_idle_sessions() {
 }
 
 SnapshotSource::Session& SnapshotSource::add_session(NodeId peer,
-                                                     std::optional<protocol::DeltaBase> delta_base) {
+                                                     const std::optional<protocol::DeltaBase>& delta_base) {
   sessions_.erase(peer);
   const fs::path export_path = directory_.get_outgoing_path() / std::to_string(peer.value);
-  return sessions_.try_emplace(peer, replica_.get_pages(), export_path, std::move(delta_base)).first->second;
+  return sessions_.try_emplace(peer, replica_.get_pages(), export_path, delta_base).first->second;
 }
 
 std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open& request) {
@@ -112,11 +112,8 @@ std::optional<protocol::OpenDelta::Reply> SnapshotSource::answer_peer(NodeId pee
   Session* session = resumes ? &found->second : start_delta(peer, request.base);
   if (session == nullptr) return std::make_optional<protocol::OpenDelta::Reply>();
   session->last_used_at = Clock::now();
-  const storage::PageNumber end = replica_.get_pages().get_file().get_checkpoint()->layout.page_count + 1;
-  storage::PageSet added_pages;
-  for (const storage::PageRange& range : request.added_pages)
-    added_pages.insert({range.begin, std::min(range.end, end)});
-  session->pages.add_pages(added_pages);
+  // A backup has no damaged pages, and could make this node list billions.
+  if (!transport::has_only_backup_key(peer)) session->pages.add_pages(storage::PageSet(request.added_pages));
   const protocol::DeltaBase& base = *session->delta_base;
   return protocol::OpenDelta::Session{session->pages.get_copy_id(),
                                       {base.checkpoint, base.fixed_checkpoint_number},
@@ -125,7 +122,7 @@ std::optional<protocol::OpenDelta::Reply> SnapshotSource::answer_peer(NodeId pee
 }
 
 // Returns null if only a full copy serves `base`, and then keeps a session for one.
-SnapshotSource::Session* SnapshotSource::start_delta(NodeId peer, protocol::DeltaBase base) {
+SnapshotSource::Session* SnapshotSource::start_delta(NodeId peer, const protocol::DeltaBase& base) {
   storage::DatabaseFile& file = replica_.get_pages().get_file();
   const auto checkpoint = file.get_checkpoint();
   if (base.checkpoint.layout_id != replica_.get_layout_id()) return nullptr;
@@ -135,7 +132,7 @@ SnapshotSource::Session* SnapshotSource::start_delta(NodeId peer, protocol::Delt
     protocol::DeltaBase summarized_base = base;
     summarized_base.fixed_checkpoint_number.reset();
     // The session comes first, since it gets the pages of every checkpoint that ends after it.
-    Session& session = add_session(peer, std::move(summarized_base));
+    Session& session = add_session(peer, summarized_base);
     if (const std::optional<storage::PageSet> pages = file.find_pages_written_after(base_index)) {
       session.pages.add_pages(*pages);
       return &session;

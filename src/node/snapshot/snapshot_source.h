@@ -91,8 +91,8 @@ class SnapshotSource {
     return true;
   }
   snapshot_protocol::SourceState describe_state() const;
-  Session& add_session(NodeId peer, std::optional<snapshot_protocol::DeltaBase> delta_base);
-  Session* start_delta(NodeId peer, snapshot_protocol::DeltaBase base);
+  Session& add_session(NodeId peer, const std::optional<snapshot_protocol::DeltaBase>& delta_base);
+  Session* start_delta(NodeId peer, const snapshot_protocol::DeltaBase& base);
   bool has_stalled_checkpoint(Session& session);
   bool export_records(Session& session, const storage::CheckpointMetadata& checkpoint);
 

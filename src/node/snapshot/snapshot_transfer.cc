@@ -52,7 +52,7 @@ std::optional<CheckpointMetadata> SnapshotTransfer::receive_delta() {
   if (required_bytes > client_.call_source(protocol::MeasureState{})) return std::nullopt;
   check_space(required_bytes);
 
-  const CheckpointMetadata result = prepare_receiver().receive_delta(
+  CheckpointMetadata result = prepare_receiver().receive_delta(
       *session,
       {.get_final_min_index = [this] { return parts_.replica.get_checkpointer().suspend_checkpoints(); },
        .on_damaged_pages =

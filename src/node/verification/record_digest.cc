@@ -41,6 +41,7 @@ std::vector<NamedDigest> hash_sorted_records(const storage::RecordReader& reader
     }
   }
   std::vector<NamedDigest> digests;
+  digests.reserve(parts.size());
   for (auto& [part, hasher] : parts) digests.push_back({std::string(part), hasher.take_digest()});
   return digests;
 }

@@ -16,6 +16,9 @@ constexpr int kMaxFailedAttemptCount = 3;
 constexpr Duration kMinPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
 constexpr Duration kMaxIndexWait = std::chrono::milliseconds(300);
+// For a node that hangs. Hashing the records can take hours.
+constexpr Duration kPositionTimeout = std::chrono::seconds(10);
+constexpr Duration kPageJobTimeout = std::chrono::seconds(60);
 const SnapshotClient::Options kClientOptions{.reply_timeout = std::chrono::seconds(5),
                                              .counts_received_bytes = false};
 
@@ -140,6 +143,11 @@ StateHashes StateSampler::run_jobs(std::span<const NodeId> ids, const protocol::
       } catch (const TransferError& error) {
         hashes[id] = {.is_finished = true, .error = error.what()};
       }
+      const Duration timeout = !hashes[id].position ? kPositionTimeout
+                               : request.part       ? kPageJobTimeout
+                                                    : Duration::max();
+      if (!hashes[id].is_finished && Clock::now() - started_at > timeout)
+        hashes[id] = {.is_finished = true, .error = "it makes no progress"};
       if (hashes[id].position && !std::exchange(has_position, true) &&
           Clock::now() - started_at > kMaxIndexWait)
         index_margin_ /= 2;

@@ -10,6 +10,8 @@ namespace {
 using snapshot_protocol::HashState;
 
 constexpr Duration kIndexTimeout = std::chrono::seconds(2);
+// Bounds the threads of a node whose disk hangs.
+constexpr size_t kMaxJobCount = 128;
 constexpr Duration kPollTimeout = std::chrono::seconds(30);
 
 }  // namespace
@@ -113,6 +115,7 @@ HashState::Reply StateHasher::poll_job(NodeId peer, const HashState& request) {
     if (job->get_id() == request.job_id) return job->poll_reply();
     job->cancel_job();
   }
+  if (jobs_.size() >= kMaxJobCount) return {.is_finished = true, .error = "its earlier jobs do not end"};
   return jobs_.emplace_back(std::make_unique<Job>(replica_, peer, request))->poll_reply();
 }
 
