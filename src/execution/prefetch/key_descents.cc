@@ -13,6 +13,7 @@ constexpr Duration kRecentKeyLifetime = std::chrono::seconds(1);
 constexpr uint8_t kMaxCachedCount = 8;
 // Of a longer range, a statement often reads only one end. If it does scan, the page store reads ahead.
 constexpr size_t kMaxRangePageCount = 16;
+constexpr size_t kMaxRowCount = 8;
 constexpr size_t kMaxWidenedChildCount = 8;
 
 uint64_t hash_first_field(const sql::direct::SeekTemplate& seek, std::span<const sql::Value> parameters) {
@@ -95,6 +96,7 @@ void KeyDescents::add_children(uint32_t tag, storage::ConstPageSpan page, bool w
   Descent& descent = descents_[tag];
   descent.was_cached &= was_cached;
   const std::optional<ChildRange> range = sql::direct::find_child_range(page, *descent.seek, descent.key);
+  if (descent.seek->row_seek && (!range || range->first_index != range->last_index)) add_rows(descent, page, steps);
   if (!range) {
     if (descent.recent == nullptr) return;
     RecentKeys::end_search(*std::exchange(descent.recent, nullptr), descent.hash, descent.was_cached);
@@ -115,6 +117,20 @@ void KeyDescents::add_children(uint32_t tag, storage::ConstPageSpan page, bool w
   descent.further_page_count += extra_count;
   if (descent.seek->is_write) descent.siblings = find_siblings(page, first_index, child_count);
   if (descent.is_widened && descent.further_page_count == 0) add_neighbors(descent, page, *range, steps);
+}
+
+// Starts a descent of the table for each entry that matches. The first one tells whether the key was cached.
+void KeyDescents::add_rows(Descent& descent, storage::ConstPageSpan page, std::vector<SearchStep>& steps) {
+  for (const int64_t rowid :
+       sql::direct::find_rowids(page, *descent.seek, descent.key, kMaxRowCount - descent.row_count)) {
+    ++descent.row_count;
+    steps.push_back({descent.seek->row_seek->root, static_cast<uint32_t>(descents_.size())});
+    descents_.push_back({.seek = descent.seek->row_seek,
+                         .key = {rowid},
+                         .recent = std::exchange(descent.recent, nullptr),
+                         .hash = descent.hash,
+                         .was_cached = descent.was_cached});
+  }
 }
 
 // Adds the children beside `range`, and those that share the key's first field if they are few.

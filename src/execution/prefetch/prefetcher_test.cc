@@ -102,6 +102,12 @@ TEST_F(PrefetcherTest, CommandsFindTheirPagesLoaded) {
             0);
 }
 
+TEST_F(PrefetcherTest, CommandsFindTheRowsOfIndexEntriesLoaded) {
+  const std::string update = "UPDATE orders SET padding = upper(padding) WHERE cents = $1";
+  for (int64_t cents = 3000; cents < 3400; cents += 37)
+    EXPECT_EQ(count_blocking_reads({update, {}, {int64_t{1}}}, {update, {}, {cents}}), 0) << cents;
+}
+
 TEST_F(PrefetcherTest, JobFindsItsRangeLoaded) {
   const int64_t first_job_id = std::stoll(database_.run("SELECT enqueue('count_lines', 'r1')"));
   const int64_t job_id = std::stoll(database_.run("SELECT enqueue('count_lines', 'r50')"));
@@ -193,7 +199,6 @@ TEST_F(PrefetcherTest, QueueHoldsOnlyTheConnectionWhosePagesAreMissing) {
   EXPECT_EQ(numbers, (std::vector<uint64_t>{3, 1, 2}));
 }
 
-// The row's key is in the index entry, so no parameter predicts it.
 TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
   const std::string update = "UPDATE orders SET padding = upper(padding) WHERE cents = $1";
   storage::PageLoader& loader = database_.store.get_loader();

@@ -11,7 +11,7 @@ namespace {
 class SeekFinder {
  public:
   explicit SeekFinder(const Program& program)
-      : program_(program), registers_(program.register_count), opens_(program.cursor_count) {}
+      : program_(program), registers_(program.register_count), opens_(program.cursor_count), last_seek_indexes_(program.cursor_count) {}
 
   std::vector<SeekTemplate> find_seeks() && {
     visit_frame(0);
@@ -94,6 +94,8 @@ class SeekFinder {
       case kOpen:
         opens_[p1] = &instruction;
         return;
+      case kDeferredSeek:
+        return add_row_seek(p1, p3);
       case kSeekRowid:
         return add_seek(p1, p3, 1, /*is_range=*/false);
       case kSeekBound:
@@ -112,6 +114,7 @@ class SeekFinder {
 
   void add_seek(int cursor, int first_register, int field_count, bool is_range) {
     const Instruction* const open = opens_[cursor];
+    last_seek_indexes_[cursor].reset();
     if (open == nullptr) return;
     SeekTemplate seek{static_cast<PageNumber>(open->p2), *static_cast<const KeyOrder*>(open->object)};
     for (int offset = 0; offset < field_count && registers_[first_register + offset]; ++offset)
@@ -127,19 +130,42 @@ class SeekFinder {
                       left.operand.literal == right.operand.literal;
              });
     });
+    last_seek_indexes_[cursor] = found - seeks_.begin();
     if (found == seeks_.end()) return seeks_.push_back(std::move(seek));
     found->is_write |= seek.is_write;
     found->is_range |= seek.is_range;
   }
 
+  void add_row_seek(int index_cursor, int table_cursor) {
+    const Instruction* const open = opens_[table_cursor];
+    if (open == nullptr || !last_seek_indexes_[index_cursor]) return;
+    seeks_[*last_seek_indexes_[index_cursor]].row_seek = std::make_shared<const SeekTemplate>(
+        SeekTemplate{.root = static_cast<PageNumber>(open->p2),
+                     .order = *static_cast<const KeyOrder*>(open->object),
+                     .is_write = open->flags != 0});
+  }
+
   const Program& program_;
   std::vector<std::optional<Operand>> registers_;
   std::vector<const Instruction*> opens_;  // By cursor.
+  std::vector<std::optional<size_t>> last_seek_indexes_;  // By cursor, in `seeks_`.
   std::vector<SeekTemplate> seeks_;
 };
 
 const uint8_t* get_bytes(storage::ConstPageSpan page) {
   return reinterpret_cast<const uint8_t*>(page.data());
+}
+
+// Returns the cells that start with `key`, from the first up to the second index. Throws Fallback.
+std::pair<size_t, size_t> find_equal_cells(const uint8_t* page, const SeekTemplate& seek,
+                                           std::span<const Value> key) {
+  absl::InlinedVector<Datum, 4> fields;
+  for (const Value& value : key.first(std::min(key.size(), seek.order.fields.size())))
+    fields.push_back(view_value(value));
+  const auto compare_with_overflow = [](const Payload&) { return 0; };
+  const SearchKey search_key{fields, seek.order, compare_with_overflow};
+  const size_t begin = search_index_page(page, search_key, 1).index;
+  return {begin, std::max(begin, search_index_page(page, search_key, -1).index)};
 }
 
 }  // namespace
@@ -166,27 +192,40 @@ std::vector<Value> bind_seek(const SeekTemplate& seek, std::span<const Value> pa
 std::optional<ChildRange> find_child_range(storage::ConstPageSpan page, const SeekTemplate& seek,
                                            std::span<const Value> key) {
   const uint8_t* const bytes = get_bytes(page);
-  absl::InlinedVector<Datum, 4> fields;
-  for (const Value& value : key) fields.push_back(view_value(value));
-  if (is_leaf(bytes) || fields.empty() || (seek.order.is_table() && !fields[0].is_integer()))
+  if (is_leaf(bytes) || key.empty() || (seek.order.is_table() && !view_value(key[0]).is_integer()))
     return std::nullopt;
   try {
     check_page(bytes, seek.order.is_table(), /*is_root=*/false);
     const size_t child_count = get_cell_count(bytes) + 1;
     if (seek.order.is_table()) {
-      const size_t index = search_table_page(bytes, fields[0].integer).index;
+      const size_t index = search_table_page(bytes, view_value(key[0]).integer).index;
       return ChildRange{index, index, child_count};
     }
-    const auto compare_with_overflow = [](const Payload&) { return 0; };
-    const SearchKey search_key{{fields.data(), std::min(fields.size(), seek.order.fields.size())},
-                               seek.order,
-                               compare_with_overflow};
-    const size_t first_index = search_index_page(bytes, search_key, 1).index;
-    return ChildRange{first_index, std::max(first_index, search_index_page(bytes, search_key, -1).index),
-                      child_count};
+    const auto [first_index, last_index] = find_equal_cells(bytes, seek, key);
+    return ChildRange{first_index, last_index, child_count};
   } catch (const Fallback&) {
     return std::nullopt;
   }
+}
+
+std::vector<int64_t> find_rowids(storage::ConstPageSpan page, const SeekTemplate& seek,
+                                 std::span<const Value> key, size_t max_count) {
+  const uint8_t* const bytes = get_bytes(page);
+  std::vector<int64_t> rowids;
+  std::vector<Datum> fields;
+  try {
+    check_page(bytes, /*is_table=*/false, /*is_root=*/false);
+    const auto [begin, end] = find_equal_cells(bytes, seek, key);
+    for (size_t index = begin; index < std::min(end, begin + max_count); ++index) {
+      const Payload payload = get_payload(bytes, index);
+      if (payload.has_overflow()) continue;
+      unpack_record(payload.local_bytes, fields);
+      if (!fields.empty() && fields.back().is_integer()) rowids.push_back(fields.back().integer);
+    }
+  } catch (const Fallback&) {
+    return {};
+  }
+  return rowids;
 }
 
 PageNumber find_child_page(storage::ConstPageSpan page, size_t index) {

@@ -24,6 +24,8 @@ struct SeekTemplate {
   bool is_write = false;
   // The statement goes on through the entries that start with `key`, or searches for one of them.
   bool is_range = false;
+  // If the statement reads the rows of the index entries that it finds, the search in their table, without a key.
+  std::shared_ptr<const SeekTemplate> row_seek;
 };
 
 // Each search appears once. The operands are the statement's own parameters, without types.
@@ -42,6 +44,9 @@ struct ChildRange {
 // hold an entry with that key, or nullopt for a leaf or a malformed page.
 std::optional<ChildRange> find_child_range(storage::ConstPageSpan page, const SeekTemplate& seek,
                                            std::span<const Value> key);
+// Returns the rowids of the first `max_count` entries of the index page that start with `key`.
+std::vector<int64_t> find_rowids(storage::ConstPageSpan page, const SeekTemplate& seek,
+                                 std::span<const Value> key, size_t max_count);
 // `index` is below the child_count that find_child_range has returned. Returns 0 for a malformed cell.
 PageNumber find_child_page(storage::ConstPageSpan page, size_t index);
 
