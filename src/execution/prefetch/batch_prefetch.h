@@ -18,10 +18,10 @@ class BatchPrefetch {
     const bool uses_second_thread =
         distance > kRunEntryCount && batch.first_index.value / kRunEntryCount % 2 == 1;
     has_started_ = true;
-    ticket_ = replica.get_prefetcher().prefetch_batch(
-        batch, replica.get_layout_id(),
-        uses_second_thread ? storage::LoadPriority::kBacklog : storage::LoadPriority::kForeground,
-        on_complete.make_callback());
+    const auto priority = uses_second_thread ? storage::LoadPriority::kBacklog : storage::LoadPriority::kForeground;
+    const storage::LayoutId layout_id = replica.get_layout_id();
+    ticket_ = replica.get_prefetcher().prefetch_batch(batch, layout_id, priority, on_complete.make_callback());
+    upcoming_ticket_ = replica.get_prefetcher().prefetch_upcoming_pages(batch, layout_id, priority);
   }
 
   // Call only for the next batch to replay. It waits for a limited time, after which its workers read too.
@@ -37,6 +37,7 @@ class BatchPrefetch {
 
   bool has_started_ = false;
   PrefetchTicket ticket_;
+  PrefetchTicket upcoming_ticket_;  // The batch does not wait for it.
   std::optional<TimePoint> deadline_;
 };
 

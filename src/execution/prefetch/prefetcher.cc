@@ -1,5 +1,6 @@
 #include "execution/prefetch/prefetcher.h"
 
+#include "base/codec.h"
 #include "execution/entry.h"
 #include "execution/prefetch/key_descents.h"
 #include "sql/jobs/job_record.h"
@@ -11,6 +12,25 @@ namespace {
 constexpr size_t kMaxWorkBytes = 256 * kKiB;
 constexpr size_t kMaxPayloadBytes = 4 * kMiB;
 constexpr size_t kMaxStatementCount = 256;
+
+class UpcomingPageSearch final : public storage::PageSearch {
+ public:
+  UpcomingPageSearch(Batch batch, storage::LayoutId layout_id) : batch_(std::move(batch)), layout_id_(layout_id) {}
+
+  bool add_roots(std::vector<storage::SearchStep>& steps) override {
+    try {
+      const PayloadHeader header = decode_payload_header(batch_);
+      if (header.layout_id != layout_id_) return false;
+      for (const storage::PageNumber number : decode_page_numbers(header.upcoming_pages)) steps.push_back({number});
+    } catch (const DecodeError&) {  // NOLINT(bugprone-empty-catch): the replay reports it.
+    }
+    return false;
+  }
+
+ private:
+  const Batch batch_;
+  const storage::LayoutId layout_id_;
+};
 
 }  // namespace
 
@@ -64,9 +84,9 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
     const DecodedPayload payload = decode_payload(*batch_);
     buffers_.push_back(payload.buffer);
     for (const Entry& entry : payload.entries) works_.push_back(entry.work);
-    if (payload.layout_id != layout_id_) return;
-    for (const storage::PageNumber number : decode_page_numbers(payload.read_pages))
-      steps.push_back({number});
+    const PayloadHeader header = decode_payload_header(*batch_);
+    if (header.layout_id != layout_id_) return;
+    for (const storage::PageNumber number : decode_page_numbers(header.unpredicted_pages)) steps.push_back({number});
   }
 
   void add_work(std::string_view encoded_work, std::vector<storage::SearchStep>& steps) {
@@ -120,6 +140,12 @@ PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_
   return start_search(
       std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id), priority,
       std::move(on_complete));
+}
+
+PrefetchTicket Prefetcher::prefetch_upcoming_pages(Batch batch, storage::LayoutId layout_id,
+                                                   storage::LoadPriority priority) {
+  if (batch.kind != BatchKind::kCommands) return nullptr;
+  return pages_.get_loader().start_load(std::make_unique<UpcomingPageSearch>(std::move(batch), layout_id), priority);
 }
 
 // The ticket owns the callback, so that expires when the work has been executed.

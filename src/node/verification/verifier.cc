@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "base/thread.h"
 #include "storage/damage_state.h"
+#include "storage/loading/page_loader.h"
 
 namespace quorate::node {
 namespace {
@@ -159,6 +160,7 @@ void Verifier::run_requested_comparisons() {
 
 // The request IDs are read twice: for their checksums, and for the comparison.
 uint64_t Verifier::get_bytes_per_second() const {
+  if (replica_.get_pages().get_loader().is_disk_busy(Clock::now())) return kMinBytesPerSecond;
   const uint64_t pass_bytes =
       replica_.get_pages().get_file_bytes() + 2 * replica_.get_record_store().get_request_bytes();
   return std::clamp<uint64_t>(pass_bytes / std::chrono::ceil<std::chrono::seconds>(interval_).count(),

@@ -15,7 +15,9 @@ namespace quorate::storage {
 namespace {
 
 constexpr uint32_t kHotPagesFormatVersion = 1;
-constexpr Duration kSaveInterval = std::chrono::seconds(20);
+constexpr Duration kMinSaveInterval = std::chrono::seconds(20);
+// Listing a large cache keeps a CPU busy for a second, which delays commands.
+constexpr int kIntervalPerSaveTime = 300;
 // Executions load fewer than this on demand in a fraction of a second.
 constexpr size_t kMinChangedPageCount = 4096;
 // The list is saved again when this fraction of the cached pages is new.
@@ -91,13 +93,16 @@ void CacheWarmer::run_loop() {
                    std::chrono::duration<double>(Clock::now() - started_at).count());
     }
   });
-  for (uint64_t saved_count = pages_.get_added_page_count(); wakeup_.wait(kSaveInterval);) {
+  Duration interval = kMinSaveInterval;
+  for (uint64_t saved_count = pages_.get_added_page_count(); wakeup_.wait(interval);) {
     const uint64_t added_count = pages_.get_added_page_count();
     const size_t cached_count = pages_.get_used_bytes() / PageCache::kBytesPerVersion;
     if (added_count - saved_count < std::max(kMinChangedPageCount, cached_count / kChangedPageDivisor))
       continue;
     saved_count = added_count;
+    const TimePoint started_at = Clock::now();
     run_tolerating_errors([&] { save_hot_pages(file_system_, path_, pages_); });
+    interval = std::max(kMinSaveInterval, kIntervalPerSaveTime * (Clock::now() - started_at));
   }
 }
 

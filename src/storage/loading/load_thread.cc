@@ -171,7 +171,7 @@ void LoadThread::start_read(const Step& step, const std::shared_ptr<Snapshot>& s
   queue_->add_read(get_page_offset(number), *read.page.contents, number);
   if (is_for_writes(step.load->priority)) {
     loader_.count_needed_read();
-    loader_.record_read_page(number);
+    loader_.record_read_page(number, /*is_blocking=*/false);
   }
   Lane& lane = get_lane(step.load->priority);
   ++lane.read_count;

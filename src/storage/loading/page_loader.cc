@@ -13,6 +13,10 @@ constexpr uint64_t kColdReadCount = 32;
 constexpr Duration kCountPeriod = milliseconds(250);
 constexpr Duration kColdDuration = milliseconds(1000);
 
+// The disk is busy for kBusyPeriod after this many needed reads within as long.
+constexpr uint64_t kBusyReadCount = 256 * kColdReadCount;
+constexpr Duration kBusyPeriod = milliseconds(1000);
+
 constexpr Duration kReadDurationLifetime = milliseconds(200);
 
 class ListSearch final : public PageSearch {
@@ -69,8 +73,11 @@ void PageLoader::stop() {
 }
 
 void PageLoader::count_needed_read() {
-  if (needed_read_count_.fetch_add(1, std::memory_order_relaxed) % kColdReadCount != 0) return;
+  const uint64_t count = needed_read_count_.fetch_add(1, std::memory_order_relaxed);
+  if (count % kColdReadCount != 0) return;
   const TimePoint now = Clock::now();
+  if (count % kBusyReadCount == 0 && now - busy_counted_at_.exchange(now) < kBusyPeriod)
+    busy_until_ = now + kBusyPeriod;
   if (now - counted_at_.exchange(now) < kCountPeriod && !is_unavailable_) cold_until_ = now + kColdDuration;
 }
 
@@ -84,15 +91,15 @@ Duration PageLoader::get_recent_read_duration(TimePoint now) const {
                                                                      : Duration();
 }
 
-void PageLoader::record_read_page(PageNumber number) {
+void PageLoader::record_read_page(PageNumber number, bool is_blocking) {
   if (number == kHeaderPage || read_page_count_.load(std::memory_order_relaxed) >= kMaxRecordedPageCount)
     return;
   const std::lock_guard lock(read_pages_mutex_);
-  read_pages_.push_back(number);
-  read_page_count_.store(read_pages_.size(), std::memory_order_relaxed);
+  (is_blocking ? read_pages_.blocking : read_pages_.loaded_ahead).push_back(number);
+  read_page_count_.fetch_add(1, std::memory_order_relaxed);
 }
 
-std::vector<PageNumber> PageLoader::take_read_pages() {
+ReadPages PageLoader::take_read_pages() {
   if (read_page_count_.load(std::memory_order_relaxed) == 0) return {};
   const std::lock_guard lock(read_pages_mutex_);
   read_page_count_.store(0, std::memory_order_relaxed);

@@ -55,7 +55,12 @@ class LoadTicket {
   bool wait_for(Duration timeout);
 
  private:
-  friend class LoadThread;
+  friend struct ReadPages {
+  std::vector<PageNumber> loaded_ahead;
+  std::vector<PageNumber> blocking;  // No key has predicted them.
+};
+
+class LoadThread;
 
   void complete();
 
@@ -92,15 +97,17 @@ class PageLoader {
 
   // Whether executions have lately needed enough pages from disk that loading them ahead pays.
   bool is_data_cold(TimePoint now) const { return now < cold_until_.load(std::memory_order_relaxed); }
+  // Whether they have lately needed thousands a second, so that background work should leave the disk to them.
+  bool is_disk_busy(TimePoint now) const { return now < busy_until_.load(std::memory_order_relaxed); }
   // Reports a read that an execution needed.
   void count_needed_read();
   void record_read_duration(TimePoint started_at, TimePoint finished_at);
   // How long the last read has taken, or zero if that was some time ago.
   Duration get_recent_read_duration(TimePoint now) const;
   // Reports a read for a write.
-  void record_read_page(PageNumber number);
+  void record_read_page(PageNumber number, bool is_blocking);
   // Returns the pages that have been read for writes since the last call, or the first few hundred of them.
-  std::vector<PageNumber> take_read_pages();
+  ReadPages take_read_pages();
 
  private:
   friend class LoadThread;
@@ -108,11 +115,13 @@ class PageLoader {
   std::atomic<uint64_t> needed_read_count_ = 0;
   std::atomic<TimePoint> counted_at_{};
   std::atomic<TimePoint> cold_until_{};
+  std::atomic<TimePoint> busy_counted_at_{};
+  std::atomic<TimePoint> busy_until_{};
   std::atomic<Duration> last_read_duration_{};
   std::atomic<TimePoint> last_read_finished_at_{};
 
   AdaptiveMutex read_pages_mutex_;
-  std::vector<PageNumber> read_pages_;
+  ReadPages read_pages_;
   std::atomic<size_t> read_page_count_ = 0;
 
   std::atomic<bool> is_unavailable_ = false;
