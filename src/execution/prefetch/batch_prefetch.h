@@ -18,9 +18,11 @@ class BatchPrefetch {
     const bool uses_second_thread =
         distance > kRunEntryCount && batch.first_index.value / kRunEntryCount % 2 == 1;
     has_started_ = true;
-    const auto priority = uses_second_thread ? storage::LoadPriority::kBacklog : storage::LoadPriority::kForeground;
+    const auto priority =
+        uses_second_thread ? storage::LoadPriority::kBacklog : storage::LoadPriority::kForeground;
     const storage::LayoutId layout_id = replica.get_layout_id();
-    ticket_ = replica.get_prefetcher().prefetch_batch(batch, layout_id, priority, on_complete.make_callback());
+    ticket_ =
+        replica.get_prefetcher().prefetch_batch(batch, layout_id, priority, on_complete.make_callback());
     upcoming_ticket_ = replica.get_prefetcher().prefetch_upcoming_pages(batch, layout_id, priority);
   }
 

@@ -96,7 +96,8 @@ void KeyDescents::add_children(uint32_t tag, storage::ConstPageSpan page, bool w
   Descent& descent = descents_[tag];
   descent.was_cached &= was_cached;
   const std::optional<ChildRange> range = sql::direct::find_child_range(page, *descent.seek, descent.key);
-  if (descent.seek->row_seek && (!range || range->first_index != range->last_index)) add_rows(descent, page, steps);
+  if (descent.seek->row_seek && (!range || range->first_index != range->last_index))
+    add_rows(descent, page, steps);
   if (!range) {
     if (descent.recent == nullptr) return;
     RecentKeys::end_search(*std::exchange(descent.recent, nullptr), descent.hash, descent.was_cached);

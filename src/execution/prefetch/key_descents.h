@@ -50,7 +50,7 @@ class KeyDescents {
     bool is_widened = false;
     bool was_cached = true;
     size_t further_page_count = 0;                  // Beyond one for each level.
-    size_t row_count = 0;  // Of the index entries whose rows have descents.
+    size_t row_count = 0;                           // Of the index entries whose rows have descents.
     std::array<storage::PageNumber, 2> siblings{};  // Of the child that it took last.
   };
 

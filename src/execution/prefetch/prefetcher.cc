@@ -15,13 +15,15 @@ constexpr size_t kMaxStatementCount = 256;
 
 class UpcomingPageSearch final : public storage::PageSearch {
  public:
-  UpcomingPageSearch(Batch batch, storage::LayoutId layout_id) : batch_(std::move(batch)), layout_id_(layout_id) {}
+  UpcomingPageSearch(Batch batch, storage::LayoutId layout_id)
+      : batch_(std::move(batch)), layout_id_(layout_id) {}
 
   bool add_roots(std::vector<storage::SearchStep>& steps) override {
     try {
       const PayloadHeader header = decode_payload_header(batch_);
       if (header.layout_id != layout_id_) return false;
-      for (const storage::PageNumber number : decode_page_numbers(header.upcoming_pages)) steps.push_back({number});
+      for (const storage::PageNumber number : decode_page_numbers(header.upcoming_pages))
+        steps.push_back({number});
     } catch (const DecodeError&) {  // NOLINT(bugprone-empty-catch): the replay reports it.
     }
     return false;
@@ -86,7 +88,8 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
     for (const Entry& entry : payload.entries) works_.push_back(entry.work);
     const PayloadHeader header = decode_payload_header(*batch_);
     if (header.layout_id != layout_id_) return;
-    for (const storage::PageNumber number : decode_page_numbers(header.unpredicted_pages)) steps.push_back({number});
+    for (const storage::PageNumber number : decode_page_numbers(header.unpredicted_pages))
+      steps.push_back({number});
   }
 
   void add_work(std::string_view encoded_work, std::vector<storage::SearchStep>& steps) {
@@ -145,7 +148,8 @@ PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_
 PrefetchTicket Prefetcher::prefetch_upcoming_pages(Batch batch, storage::LayoutId layout_id,
                                                    storage::LoadPriority priority) {
   if (batch.kind != BatchKind::kCommands) return nullptr;
-  return pages_.get_loader().start_load(std::make_unique<UpcomingPageSearch>(std::move(batch), layout_id), priority);
+  return pages_.get_loader().start_load(std::make_unique<UpcomingPageSearch>(std::move(batch), layout_id),
+                                        priority);
 }
 
 // The ticket owns the callback, so that expires when the work has been executed.

@@ -27,11 +27,12 @@ class Prefetcher {
   // Each of `works` is an encoded Work, and a part of the ticket.
   PrefetchTicket prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
                                 std::function<void()> on_progress);
-  // If the batch has `layout_id`, its unpredicted pages are loaded too, and the next call loads its upcoming ones.
-  // See PayloadHeader.
+  // If the batch has `layout_id`, its unpredicted pages are loaded too, and the next call loads its upcoming
+  // ones. See PayloadHeader.
   PrefetchTicket prefetch_batch(Batch batch, storage::LayoutId layout_id, storage::LoadPriority priority,
                                 std::function<void()> on_complete);
-  PrefetchTicket prefetch_upcoming_pages(Batch batch, storage::LayoutId layout_id, storage::LoadPriority priority);
+  PrefetchTicket prefetch_upcoming_pages(Batch batch, storage::LayoutId layout_id,
+                                         storage::LoadPriority priority);
 
  private:
   struct LoaderState;

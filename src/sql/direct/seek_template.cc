@@ -11,7 +11,10 @@ namespace {
 class SeekFinder {
  public:
   explicit SeekFinder(const Program& program)
-      : program_(program), registers_(program.register_count), opens_(program.cursor_count), last_seek_indexes_(program.cursor_count) {}
+      : program_(program),
+        registers_(program.register_count),
+        opens_(program.cursor_count),
+        last_seek_indexes_(program.cursor_count) {}
 
   std::vector<SeekTemplate> find_seeks() && {
     visit_frame(0);
@@ -147,7 +150,7 @@ class SeekFinder {
 
   const Program& program_;
   std::vector<std::optional<Operand>> registers_;
-  std::vector<const Instruction*> opens_;  // By cursor.
+  std::vector<const Instruction*> opens_;                 // By cursor.
   std::vector<std::optional<size_t>> last_seek_indexes_;  // By cursor, in `seeks_`.
   std::vector<SeekTemplate> seeks_;
 };

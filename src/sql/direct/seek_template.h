@@ -24,7 +24,8 @@ struct SeekTemplate {
   bool is_write = false;
   // The statement goes on through the entries that start with `key`, or searches for one of them.
   bool is_range = false;
-  // If the statement reads the rows of the index entries that it finds, the search in their table, without a key.
+  // If the statement reads the rows of the index entries that it finds, the search in their table, without a
+  // key.
   std::shared_ptr<const SeekTemplate> row_seek;
 };
 

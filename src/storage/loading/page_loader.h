@@ -56,11 +56,11 @@ class LoadTicket {
 
  private:
   friend struct ReadPages {
-  std::vector<PageNumber> loaded_ahead;
-  std::vector<PageNumber> blocking;  // No key has predicted them.
-};
+    std::vector<PageNumber> loaded_ahead;
+    std::vector<PageNumber> blocking;  // No key has predicted them.
+  };
 
-class LoadThread;
+  class LoadThread;
 
   void complete();
 
@@ -97,7 +97,8 @@ class PageLoader {
 
   // Whether executions have lately needed enough pages from disk that loading them ahead pays.
   bool is_data_cold(TimePoint now) const { return now < cold_until_.load(std::memory_order_relaxed); }
-  // Whether they have lately needed thousands a second, so that background work should leave the disk to them.
+  // Whether they have lately needed thousands a second, so that background work should leave the disk to
+  // them.
   bool is_disk_busy(TimePoint now) const { return now < busy_until_.load(std::memory_order_relaxed); }
   // Reports a read that an execution needed.
   void count_needed_read();
