@@ -210,16 +210,24 @@ TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
   evict_pages();
   loader.take_read_pages();
   ASSERT_GT(count_reads_of_update(), 2);
-  const Batch batch{
-      .first_index = Index{1},
-      .last_index = Index{1},
-      .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
-                              loader.take_read_pages())};
+  const std::vector<storage::PageNumber> numbers = loader.take_read_pages().blocking;
+  const auto make_batch = [&](bool is_upcoming) {
+    const std::vector<storage::PageNumber> no_numbers;
+    return Batch{.first_index = Index{1},
+                 .last_index = Index{1},
+                 .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
+                                         is_upcoming ? numbers : no_numbers, is_upcoming ? no_numbers : numbers)};
+  };
+  constexpr auto kPriority = storage::LoadPriority::kBacklog;
   for (const storage::LayoutId layout_id : {storage::generate_layout_id(), storage::kInitialLayoutId}) {
-    evict_pages();
-    ASSERT_TRUE(prefetcher_.prefetch_batch(batch, layout_id, storage::LoadPriority::kBacklog, [] {})
-                    ->wait_for(kTimeout));
-    EXPECT_EQ(count_reads_of_update() == 0, layout_id == storage::kInitialLayoutId);
+    for (const bool is_upcoming : {false, true}) {
+      evict_pages();
+      const Batch batch = make_batch(is_upcoming);
+      ASSERT_TRUE((is_upcoming ? prefetcher_.prefetch_upcoming_pages(batch, layout_id, kPriority)
+                               : prefetcher_.prefetch_batch(batch, layout_id, kPriority, [] {}))
+                      ->wait_for(kTimeout));
+      EXPECT_EQ(count_reads_of_update() == 0, layout_id == storage::kInitialLayoutId);
+    }
   }
 }
 

@@ -144,8 +144,7 @@ class SeekFinder {
     if (open == nullptr || !last_seek_indexes_[index_cursor]) return;
     seeks_[*last_seek_indexes_[index_cursor]].row_seek = std::make_shared<const SeekTemplate>(
         SeekTemplate{.root = static_cast<PageNumber>(open->p2),
-                     .order = *static_cast<const KeyOrder*>(open->object),
-                     .is_write = open->flags != 0});
+                     .order = *static_cast<const KeyOrder*>(open->object)});
   }
 
   const Program& program_;
