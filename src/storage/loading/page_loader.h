@@ -55,12 +55,7 @@ class LoadTicket {
   bool wait_for(Duration timeout);
 
  private:
-  friend struct ReadPages {
-    std::vector<PageNumber> loaded_ahead;
-    std::vector<PageNumber> blocking;  // No key has predicted them.
-  };
-
-  class LoadThread;
+  friend class LoadThread;
 
   void complete();
 
@@ -71,6 +66,11 @@ class LoadTicket {
   std::mutex mutex_;
   std::condition_variable completed_;
   std::atomic<bool> is_complete_ = false;
+};
+
+struct ReadPages {
+  std::vector<PageNumber> loaded_ahead;
+  std::vector<PageNumber> blocking;  // No key has predicted them.
 };
 
 class LoadThread;
