@@ -213,10 +213,11 @@ TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
   const std::vector<storage::PageNumber> numbers = loader.take_read_pages().blocking;
   const auto make_batch = [&](bool is_upcoming) {
     const std::vector<storage::PageNumber> no_numbers;
-    return Batch{.first_index = Index{1},
-                 .last_index = Index{1},
-                 .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
-                                         is_upcoming ? numbers : no_numbers, is_upcoming ? no_numbers : numbers)};
+    return Batch{
+        .first_index = Index{1},
+        .last_index = Index{1},
+        .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
+                                is_upcoming ? numbers : no_numbers, is_upcoming ? no_numbers : numbers)};
   };
   constexpr auto kPriority = storage::LoadPriority::kBacklog;
   for (const storage::LayoutId layout_id : {storage::generate_layout_id(), storage::kInitialLayoutId}) {

@@ -142,9 +142,8 @@ class SeekFinder {
   void add_row_seek(int index_cursor, int table_cursor) {
     const Instruction* const open = opens_[table_cursor];
     if (open == nullptr || !last_seek_indexes_[index_cursor]) return;
-    seeks_[*last_seek_indexes_[index_cursor]].row_seek = std::make_shared<const SeekTemplate>(
-        SeekTemplate{.root = static_cast<PageNumber>(open->p2),
-                     .order = *static_cast<const KeyOrder*>(open->object)});
+    seeks_[*last_seek_indexes_[index_cursor]].row_seek = std::make_shared<const SeekTemplate>(SeekTemplate{
+        .root = static_cast<PageNumber>(open->p2), .order = *static_cast<const KeyOrder*>(open->object)});
   }
 
   const Program& program_;
