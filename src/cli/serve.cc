@@ -34,7 +34,9 @@ struct ServeOptions {
   std::filesystem::path data_directory;
   std::filesystem::path marker_directory;
   std::filesystem::path peer_network_namespace;
-  bool allows_polling = true;
+  // It lowers the median latency by 0.3 to 0.8 ms, for up to 1.5 CPUs, and has shown no gain in the p99. Try it
+  // on a machine that has CPUs to spare and is slow to wake them. See journal/busy-polling.md.
+  bool allows_polling = false;
   bool has_computed_files = false;
 };
 
@@ -189,8 +191,8 @@ void add_serve_command(CLI::App& app, char** arguments) {
       ->check(CLI::ExistingDirectory);
   command.add_option("--peer-network-namespace", options->peer_network_namespace,
                      "Open the peer links in this network namespace, such as /run/netns/backbone");
-  command.add_flag("!--no-busy-polling", options->allows_polling,
-                   "Never spend idle CPU time on a lower latency");
+  command.add_flag("--busy-polling", options->allows_polling,
+                   "Under load, poll on reserved CPUs instead of sleeping");
   command.add_flag("--computed-files", options->has_computed_files,
                    "For benchmarks: --data-dir has a computed preload from bench-preload");
   command.callback([options, arguments] { run_node(*options, arguments); });

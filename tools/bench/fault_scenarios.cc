@@ -379,11 +379,7 @@ std::vector<Scenario> get_fault_scenarios() {
        play_outage, configure_outage},
       {"slow-disks", "On 2 TB, the disks of the master's site do 100 operations a second", kLocalQuorate,
        play_slow_disks, configure_slow_disks},
-      {"half-cpu", "Each node gets the CPU time for a peak of 5/8 of --rate", kLocalQuorate, play_half_cpu,
-       // A node cannot see this quota.
-       [](RunOptions& options) {
-         options.deployment.local.serve_arguments.emplace_back("--no-busy-polling");
-       }},
+      {"half-cpu", "Each node gets the CPU time for a peak of 5/8 of --rate", kLocalQuorate, play_half_cpu},
       {"catch-up", "A site returns after 2 minutes, then a wiped node", kLocalQuorate, play_catch_up},
   };
 }

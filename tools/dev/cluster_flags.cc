@@ -57,7 +57,7 @@ void add_local_cluster_flags(CLI::App& app, LocalClusterOptions& options) {
       "--no-emulation", [&options] { options.use_emulation = false; },
       "Connect the nodes over loopback, with no delays and no cuts");
   app.add_flag_callback(
-      "--no-busy-polling", [&options] { options.serve_arguments.emplace_back("--no-busy-polling"); },
+      "--busy-polling", [&options] { options.serve_arguments.emplace_back("--busy-polling"); },
       "Pass this option to every node");
   app.add_flag("--tls", options.use_tls, "Serve clients over TLS, with a self-signed certificate");
   add_size_flag(app, "--memory-limit", options.memory_limit_bytes, "Memory of each node (default 4GiB)");

@@ -62,6 +62,11 @@ TEST_F(CpuPlanTest, RefusalsTakeNoCpuFromBusyWorkers) {
   EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 0.5, .other_threads = 2, .is_shedding_load = true}), 1);
 }
 
+TEST_F(CpuPlanTest, TheKernelsWorkCountsAsDemandForSharedCpus) {
+  EXPECT_EQ(report_usage({.cpu_count = 8, .workers = 2, .other_threads = 2.8}), 4);
+  EXPECT_EQ(report_usage({.cpu_count = 8, .workers = 2, .other_threads = 2.8, .other_processes = 0.7}), 3);
+}
+
 TEST_F(CpuPlanTest, SmallMachineReservesNone) {
   EXPECT_EQ(report_usage({3, 0.5, 0.5, 0}), 0);
 }
