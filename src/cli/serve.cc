@@ -34,8 +34,8 @@ struct ServeOptions {
   std::filesystem::path data_directory;
   std::filesystem::path marker_directory;
   std::filesystem::path peer_network_namespace;
-  // It lowers the median latency by 0.3 to 0.8 ms, for up to 1.5 CPUs, and has shown no gain in the p99. Try it
-  // on a machine that has CPUs to spare and is slow to wake them. See journal/busy-polling.md.
+  // It lowers the median latency by 0.3 to 0.8 ms, for up to 1.5 CPUs, and has shown no gain in the p99. Try
+  // it on a machine that has CPUs to spare and is slow to wake them. See journal/busy-polling.md.
   bool allows_polling = false;
   bool has_computed_files = false;
 };

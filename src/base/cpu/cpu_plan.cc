@@ -56,9 +56,8 @@ size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   if (!owns_cpus_ || usage.cpu_count < kMinCpuCount) return 0;
   // The kernel's work for the disk and the network runs on the shared CPUs too.
   const double shared_demand = other_thread_demand_ + std::max(other_process_usage_, 0.0);
-  const size_t shared_count =
-      std::clamp(static_cast<size_t>(std::ceil(shared_demand / kMaxSharedCpuLoad)), kMinSharedCpuCount,
-                 usage.cpu_count);
+  const size_t shared_count = std::clamp(static_cast<size_t>(std::ceil(shared_demand / kMaxSharedCpuLoad)),
+                                         kMinSharedCpuCount, usage.cpu_count);
   const size_t kept_count =
       usage.is_shedding_load && !may_workers_poll_ ? std::lround(usage.workers + kWorkerUsageMargin) : 0;
   return std::min(get_worker_count(usage.cpu_count), std::max(kept_count, usage.cpu_count - shared_count));

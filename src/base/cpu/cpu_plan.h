@@ -13,9 +13,9 @@ namespace quorate {
 // prevents that, but harms a node that shares its CPUs, since the kernel can then not move the worker. So
 // CPUs are reserved only while the node has been seen to own them. See journal/cpu-assignment.md.
 //
-// Waking an idle CPU takes longer than a command, so under load a thread on a reserved CPU may poll instead of
-// sleeping. The network thread can borrow the last worker's CPU for that. See journal/busy-polling.md.
-// Not thread-safe.
+// Waking an idle CPU takes longer than a command, so under load a thread on a reserved CPU may poll instead
+// of sleeping. The network thread can borrow the last worker's CPU for that. See journal/busy-polling.md. Not
+// thread-safe.
 class CpuPlan {
  public:
   // Of one period, in CPUs.
