@@ -102,6 +102,12 @@ TEST_F(PrefetcherTest, CommandsFindTheirPagesLoaded) {
             0);
 }
 
+TEST_F(PrefetcherTest, CommandsFindTheRowsOfIndexEntriesLoaded) {
+  const std::string update = "UPDATE orders SET padding = upper(padding) WHERE cents = $1";
+  for (int64_t cents = 3000; cents < 3400; cents += 37)
+    EXPECT_EQ(count_blocking_reads({update, {}, {int64_t{1}}}, {update, {}, {cents}}), 0) << cents;
+}
+
 TEST_F(PrefetcherTest, JobFindsItsRangeLoaded) {
   const int64_t first_job_id = std::stoll(database_.run("SELECT enqueue('count_lines', 'r1')"));
   const int64_t job_id = std::stoll(database_.run("SELECT enqueue('count_lines', 'r50')"));
@@ -193,7 +199,6 @@ TEST_F(PrefetcherTest, QueueHoldsOnlyTheConnectionWhosePagesAreMissing) {
   EXPECT_EQ(numbers, (std::vector<uint64_t>{3, 1, 2}));
 }
 
-// The row's key is in the index entry, so no parameter predicts it.
 TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
   const std::string update = "UPDATE orders SET padding = upper(padding) WHERE cents = $1";
   storage::PageLoader& loader = database_.store.get_loader();
@@ -205,16 +210,25 @@ TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
   evict_pages();
   loader.take_read_pages();
   ASSERT_GT(count_reads_of_update(), 2);
-  const Batch batch{
-      .first_index = Index{1},
-      .last_index = Index{1},
-      .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
-                              loader.take_read_pages())};
+  const std::vector<storage::PageNumber> numbers = loader.take_read_pages().blocking;
+  const auto make_batch = [&](bool is_upcoming) {
+    const std::vector<storage::PageNumber> no_numbers;
+    return Batch{
+        .first_index = Index{1},
+        .last_index = Index{1},
+        .payload = make_payload(storage::kInitialLayoutId, encode(Entry{.work = encode(Work(Reject{}))}),
+                                is_upcoming ? numbers : no_numbers, is_upcoming ? no_numbers : numbers)};
+  };
+  constexpr auto kPriority = storage::LoadPriority::kBacklog;
   for (const storage::LayoutId layout_id : {storage::generate_layout_id(), storage::kInitialLayoutId}) {
-    evict_pages();
-    ASSERT_TRUE(prefetcher_.prefetch_batch(batch, layout_id, storage::LoadPriority::kBacklog, [] {})
-                    ->wait_for(kTimeout));
-    EXPECT_EQ(count_reads_of_update() == 0, layout_id == storage::kInitialLayoutId);
+    for (const bool is_upcoming : {false, true}) {
+      evict_pages();
+      const Batch batch = make_batch(is_upcoming);
+      ASSERT_TRUE((is_upcoming ? prefetcher_.prefetch_upcoming_pages(batch, layout_id, kPriority)
+                               : prefetcher_.prefetch_batch(batch, layout_id, kPriority, [] {}))
+                      ->wait_for(kTimeout));
+      EXPECT_EQ(count_reads_of_update() == 0, layout_id == storage::kInitialLayoutId);
+    }
   }
 }
 
