@@ -4,6 +4,7 @@
 
 #include "dialect/catalog/enums.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/resolve/scope.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
@@ -12,6 +13,8 @@
 
 namespace quorate::sql {
 namespace {
+
+constexpr std::string_view kEqualNullsClause = " NULLS NOT DISTINCT";
 
 // A number is written without quotes only if it would be read as its own type.
 std::string format_constant(Schema& schema, const std::string& text, Type type) {
@@ -39,13 +42,14 @@ std::string format_typed_literal(Schema& schema, const Token& literal, Type type
   return format_constant(schema, std::get<std::string>(value), type);
 }
 
-// From the names of types and sequences. qualify_default restores it.
+// From the names of types, functions and sequences. qualify_default restores it.
 std::string remove_public_schema(std::string_view expression) {
   const TokenCursor cursor(expression);
   std::vector<TextEdit> edits;
-  for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
-    if (cursor.get_token(index - 1).is("::") && token.is("public") && cursor.get_token(index + 1).is("."))
+    if (token.is("public") && cursor.get_token(index + 1).is(".") &&
+        (cursor.get_token(index - 1).is("::") || cursor.get_token(index + 3).is("(")))
       edits.push_back({{index, index + 2}, ""});
     if (cursor.get_token(index - 2).is("nextval") && token.text.starts_with("'public."))
       edits.push_back({{index, index + 1}, "'" + std::string(split_once(token.text, '.').second)});
@@ -132,11 +136,17 @@ std::string format_sequence_default(const QualifiedName& sequence, bool qualifie
 std::string qualify_default(const Catalog& catalog, const std::string& text) {
   const TokenCursor cursor(text);
   std::vector<TextEdit> edits;
-  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+  const std::vector<CatalogEntry> functions = catalog.list_entries(ObjectKind::kFunction);
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
     if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is("nextval")) {
       if (const CatalogRelation* sequence = catalog.find_relation(parse_relation_name(unquote_token(token))))
         edits.push_back({{index, index + 1}, quote_literal(sequence->name.format_text(true))});
+    } else if (token.is_identifier() && cursor.get_token(index + 1).is("(") &&
+               !cursor.get_token(index - 1).is(".")) {
+      if (find_by_name(functions, unquote_token(token)) != nullptr ||
+          token.is_any({"uuid_generate_v4", "uuid_nil", "digest", "hmac", "gen_random_bytes"}))
+        edits.push_back({{index, index + 1}, fmt::format("public.{}", token.text)});
     } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") &&
                !cursor.get_token(index + 1).is(".")) {
       for (const CatalogEnum& type : catalog.get_enums()) {
@@ -154,8 +164,9 @@ std::string format_constraint(const CatalogConstraint& constraint, bool is_prett
   if (definition.kind == ConstraintKind::kForeignKey)
     return format_foreign_key(constraint, qualifies_public).append(validity);
   if (definition.is_key()) {
-    return fmt::format("{} ({})", definition.kind == ConstraintKind::kUnique ? "UNIQUE" : "PRIMARY KEY",
-                       format_identifiers(definition.columns));
+    return fmt::format("{}{} ({}){}", definition.kind == ConstraintKind::kUnique ? "UNIQUE" : "PRIMARY KEY",
+                       definition.has_equal_nulls ? kEqualNullsClause : "",
+                       format_identifiers(definition.columns), definition.format_timing());
   }
   const std::string condition = normalize_expression(
       constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source);
@@ -171,6 +182,7 @@ std::string format_index(const CatalogRelation& index, bool qualifies_public) {
                                  index.table->name.format_text(qualifies_public), fmt::join(keys, ", "));
   if (!definition.included_columns.empty())
     text += fmt::format(" INCLUDE ({})", format_identifiers(definition.included_columns));
+  if (definition.has_equal_nulls) text += kEqualNullsClause;
   if (!definition.predicate.empty()) text += " WHERE " + enclose_expression(definition.predicate);
   return text;
 }
