@@ -11,7 +11,7 @@ A command took 17 µs on one worker and 34 on each of three, so a cluster stoppe
 | a copy of 4 KiB within 1 MiB; within 256 MiB | 118; 690 |
 
 1. **Half of one worker's time was cache misses.** Of a follower's 16 µs, the binary searches took 2.7, finding page versions 2.2, copying pages 1.7 and the record buffer 0.7. Each was a chain of dependent misses.
-2. **Workers shared cache lines for each command:** the scheduler, the installed index, the collector's queue, the record buffer's lock, the open batch. By count these are about 40 lines, which at 400 ns is the difference.
+2. **Workers shared cache lines for each command:** the scheduler, the installed index, the collector's queue, the record buffer's lock, the open batch. By count these are about 40 lines, which at 400 ns would be the difference. That count is from the code, since the virtual machine has no hardware counters.
 
 ## Design
 
@@ -26,9 +26,23 @@ statements that have run 32 times. While one command executes, the leaves of the
 
 Nothing changes in the log, the pages or the digests.
 
+## Result
+
+The code before and after alternated three times, on three workers: `engine_benchmark --rate 200000 --commands 400000 --connections 96`, without link-time optimization, on a busy host.
+The later benchmark also sends its integers as text, which costs more.
+
+| master; follower | before | after |
+| --- | --- | --- |
+| µs a command | 19.0–20.3; 16.6–17.3 | 14.4–16.8; 13.4–14.6 |
+| thousands a second | 144–155; 166–174 | 154–180; 170–190 |
+| `--append`, one run: µs; thousands a second | 24.8; 21.4 and 50; 56 | 13.5; 15.2 and 75; 84 |
+
+I first took the gain for a factor of two, from an old run of 77,000 and 92,000. That run was from a slower minute, with 24 connections.
+The target of 120,000 a second on six nodes has **not been shown**.
+
 ## Each change
 
-`engine_benchmark --rate 200000 --commands 400000 --connections 96`, without link-time optimization, on a busy host whose speed varied by a factor of two between minutes. These are single runs from one minute,
+The same benchmark, whose host varied in speed by a factor of two between minutes. These are single runs from one minute,
 as µs a command on the master and a follower, and thousands of commands a second.
 
 | | µs | rate |
@@ -40,7 +54,6 @@ as µs a command on the master and a follower, and thousands of commands a secon
 | **with those prefetched in steps** | 11.7; 8.9 | 85; 112 |
 | the same on two workers | 16.8; 13.9 | 113; 138 |
 | the same on three | 18.1; 14.0 | 139; 191 |
-| before, on three, from an earlier minute at 160,000 offered | 22.2; 19.1 | 77; 92 |
 
 Variants that alternate every eight groups in one process resolve 0.2 µs. They put the gain of the steps at only 0.2 to 0.6 µs, so the fifth row above also had a quiet host.
 
@@ -62,7 +75,7 @@ These were not timed alone. The figure is what their functions took in a profile
 | the `seal` thread times itself while the master is saturated; a futex wake took the worker 40 µs | 0.55 of 22 |
 | the queue prefetches its next lanes and tasks | 0.8 of 22 |
 | XXH3-128 uses the widest vectors | 0.3 of 12 |
-| a command that shares a predicted leaf with an earlier one of its group is not executed twice | by calculation, a third of the conflicts |
+| a command that shares a predicted leaf with an earlier one of its group is not executed twice | the share of conflicts stayed at 23% |
 
 ## What failed
 
@@ -73,7 +86,7 @@ were executed serially; scanning the window for startable ones took another 7,50
 ## What stands in the way
 
 - **The first seconds.** The benchmark starts with nearly empty tables. After two seconds all accounts lie in about 70 leaves, so 23% of the master's commands conflict on two or three workers, and nearly all do in the first
-  half second. Until the tables have grown, the rate is that of one worker. Groups that see their own writes, with commands routed by their predicted leaves, would remove this.
+  half second. Until the tables have grown, the rate is that of one worker. Groups that see their own writes, with commands routed by their predicted leaves, would remove this. Groups that shrink as conflicts rise were not tried.
 - **`append`** stays on one worker, so its limit is that worker's 12 to 27 µs, by host.
 - **The profile is flat again.** A follower's command is about 45,000 instructions: hashing pages 5,300, zstd 4,500, the searches 4,500 and their descents 4,800, copies 4,000, balancing 3,600, and the rest under 2,500 each.
   With a busy sibling thread or on Zen 3, every part takes twice as long.

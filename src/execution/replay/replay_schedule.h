@@ -21,7 +21,9 @@ class ReplaySchedule {
   void add_entry(uint32_t dependency_distance, State state, bool ends_batch) {
     entries_.push_back({dependency_distance, state, ends_batch});
   }
-  void remove_first_entries(size_t count) { entries_.erase(entries_.begin(), entries_.begin() + count); }
+  void remove_first_entries(size_t count) {
+    entries_.erase(entries_.begin(), entries_.begin() + static_cast<ptrdiff_t>(count));
+  }
   void remove_last_entry() { entries_.pop_back(); }
   void set_state(size_t offset, State state) { entries_[offset].state = state; }
 
