@@ -6,6 +6,7 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include "base/error.h"
+#include "base/file_system_features.h"
 #include "base/read_queue.h"
 #include "storage/damage_state.h"
 #include "storage/pages/page_format.h"
@@ -19,6 +20,8 @@ constexpr size_t kPagesPerWriteBackWrite = 4;  // On average, at most.
 // The file shrinks once it is larger than this, and this many times what its segments need.
 constexpr uint64_t kMinShrunkBytes = 256 * kMiB;
 constexpr uint64_t kMinShrinkFactor = 4;
+// With less free space than this many times the file's size, an ended segment gives its blocks back.
+constexpr uint64_t kMinFreeSpaceFactor = 2;
 
 uint32_t count_index_pages(size_t page_count) {
   return (page_count + kEntriesPerIndexPage - 1) / kEntriesPerIndexPage;
@@ -290,6 +293,12 @@ void JournaledFile::end_segment(const Segment& segment) {
   const uint64_t needed_bytes = uint64_t{end_position} * kPageBytes;
   if (journal_->get_size() > std::max(kMinShrunkBytes, kMinShrinkFactor * needed_bytes))
     journal_->resize(needed_bytes);
+  // Writes into a hole are slower, so the file keeps its blocks while the disk has room.
+  std::error_code error;
+  if (std::filesystem::space(directory_, error).available < kMinFreeSpaceFactor * journal_->get_size()) {
+    deallocate_range(get_journal_path(), uint64_t{segment.entry.first_position} * kPageBytes,
+                     uint64_t{get_end_position(segment.entry) - segment.entry.first_position} * kPageBytes);
+  }
   journal_page_count_ -= segment.numbers.size();
 }
 

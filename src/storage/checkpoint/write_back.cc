@@ -18,8 +18,8 @@ constexpr size_t kUrgentWriteCount = 16;
 // One stall of the disk must not stop the write-back for several times as long.
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
 constexpr Duration kIdlePause = std::chrono::hours(1);
-// Of the space that is free or that the journal has.
-constexpr double kMaxSpaceFraction = 0.7;
+// Of the space that is free or that the segments have. So the limit falls as other files fill the disk.
+constexpr double kMaxSpaceFraction = 0.5;
 
 }  // namespace
 
@@ -49,10 +49,9 @@ void WriteBack::hurry() {
 void WriteBack::update_limit() {
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(file_.get_journal_path(), error).available;
-  const uint64_t file_bytes = error ? 0 : std::filesystem::file_size(file_.get_journal_path(), error);
   if (error) return;
   const auto usable_bytes =
-      static_cast<uint64_t>(static_cast<double>(free_bytes + file_bytes) * kMaxSpaceFraction);
+      static_cast<uint64_t>(static_cast<double>(free_bytes + file_.get_journal_page_count() * kPageBytes) * kMaxSpaceFraction);
   limit_bytes_ = std::clamp<uint64_t>(usable_bytes, 1, max_journal_bytes_);
 }
 
