@@ -18,8 +18,8 @@ inline constexpr std::array kBadSectorErrors = {EIO, ENODATA, EILSEQ, EBADMSG};
 // False only if the file system of `directory` refuses O_DIRECT. Creates a file there for a moment.
 bool supports_direct_io(const std::filesystem::path& directory);
 
-// Gives the blocks of a range of the file back to the file system, after which they read as zeros. Does nothing
-// where that is not possible.
+// Gives the blocks of a range of the file back to the file system, after which they read as zeros. Does
+// nothing where that is not possible.
 void deallocate_range(const std::filesystem::path& file_path, uint64_t offset, uint64_t byte_count);
 
 }  // namespace quorate

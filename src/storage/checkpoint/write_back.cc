@@ -50,8 +50,8 @@ void WriteBack::update_limit() {
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(file_.get_journal_path(), error).available;
   if (error) return;
-  const auto usable_bytes =
-      static_cast<uint64_t>(static_cast<double>(free_bytes + file_.get_journal_page_count() * kPageBytes) * kMaxSpaceFraction);
+  const auto usable_bytes = static_cast<uint64_t>(
+      static_cast<double>(free_bytes + file_.get_journal_page_count() * kPageBytes) * kMaxSpaceFraction);
   limit_bytes_ = std::clamp<uint64_t>(usable_bytes, 1, max_journal_bytes_);
 }
 
