@@ -31,6 +31,8 @@ A restored disk stays *suspect*, so the cluster forms only with all voters, and 
 
 ## Verification
 
+This method now serves only small databases: see [differential-sync.md](differential-sync.md#verification).
+
 A reader's snapshot is cancelled after it has delayed a checkpoint for 10 s, and a scan takes minutes.
 
 | option | verdict |

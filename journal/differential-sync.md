@@ -54,3 +54,42 @@ Each node checks only itself, against a random peer, so no node coordinates, and
 A page's hash is 0.2% of its size, so a tree of range hashes would save nothing that matters.
 
 `quorate verify` still copies a small database, because only copies name the table and check indexes against their tables.
+
+## Measurements
+
+`tests/backup/measure_deltas.py --size-mib 1100`: three nodes on loopback, on 12 CPUs and one disk of a machine with a load average of 140. Two runs. The data had 1,035 MiB, and grew to 2.1 GiB under a burst of 40,000 commands a second.
+
+| case | time | moved |
+| --- | --- | --- |
+| a read of a damaged page, idle | 36 and 29 ms | 4.5 KB |
+| the same under the burst | 36 and 61 ms | 4.5 KB |
+| catch-up past the log after changes to 1% of the pages, from the start until it serves | 1.8 and 1.7 s | 11 MiB |
+| the same for 4% | 2.4 and 2.2 s | 44 MiB |
+| an incremental backup after 1% | 3.6 and 3.5 s | 11 MiB |
+| the same for 4% | 4.3 and 4.3 s | 44 MiB |
+| a full backup | 22.5 and 25.8 s | 1,035 MiB |
+| catch-up under the burst, after 1% and over a million commands | 14.8 and 31.1 s | 472 and 571 MiB |
+| an incremental backup in the same situation | 9.1 and 9.8 s | 277 and 291 MiB |
+| `verify --in-place` under the burst, one run | 14.4 s | |
+| the repair of the wrong page that it found, by a delta | 21.2 s | 516 MiB |
+| `verify` of 2.1 GiB and 3.3 million request IDs, idle, one run | 5.2 s | |
+
+A time limit ended both runs before the script's last check. The second run's nodes were then started again: `verify` found the planted page and nothing else, and passed after the repair.
+
+A delta under the burst has all that the burst writes between the two checkpoints, so repairing a page that way moves a quarter of this small database, not under 5%. That amount does not grow with the data.
+
+The fixed cost is 1.5 s for a catch-up and 3.3 s for a backup. Beyond it, scattered pages took 60 MiB/s in a catch-up and 44 MiB/s in a backup. At those rates, 1% of 2 TB takes 6 and 8 minutes. At the default of 100 MiB/s, `verify` takes 7 hours.
+
+One profile of the burst on three nodes, over the 28 s after the first pass had begun, had 0.8% of its 106,000 samples in verification. The summaries do not show among the symbols; the whole checkpoint thread had 2.4%.
+No run has compared the commits before and after on an idle machine.
+
+## What remains
+
+- The manifest still holds the whole bitmap of free pages, and is rewritten for each checkpoint and each segment's write-back. Evenly scattered free pages would make that 64 MB at 2 TB and 512 MB at 16 TiB, with six copies in memory.
+  Immutable files for each 64 GiB, listed in the manifest, would bound the writes. No test has a bitmap of more than one 1 MiB piece.
+- Damaged or diverged records cost a copy of all request IDs, and space for it. Sending the index range of the damaged file would avoid that.
+- A damaged page 1 at start, or a sector that stays unreadable, costs a full copy.
+- A backup whose base no node has summaries for is full. Comparing hashes would need a reader of the whole chain.
+- A full copy whose source restarts begins again.
+- Power loss is simulated only for the pages' part of a delta. The records' part uses RocksDB and hard links, and is tested with SIGKILL.
+- Free runs do not become holes.

@@ -56,6 +56,8 @@ clients hold their share, of which 64 are kept for logins, so that each gets 533
 
 ## Left open
 
+[differential-sync.md](differential-sync.md) has since closed the first and third of these, and repairs single pages.
+
 - Nothing scans for damage. Pages that no statement, backup or snapshot reads can decay on several nodes unnoticed.
 - A single node whose replay needs a damaged page does not serve. Skipping the entry would silently undo an acknowledged write.
 - Nodes with different damaged pages are not merged into one intact copy.
