@@ -29,6 +29,13 @@ inline std::string make_sequence_key(std::string_view name) {
   return 's' + std::string(name);
 }
 
+// All pages that a query has read, on the committed snapshot of `index`, at a node with that page layout.
+struct PageReadSet {
+  uint64_t layout_id = 0;
+  Index index;
+  std::vector<uint32_t> pages;
+};
+
 // What a statement of an interactive block consumed and returned on the client's node. The master
 // executes it with the same inputs, and another result gives 40001.
 struct Expectation {
@@ -41,6 +48,8 @@ struct Expectation {
   std::optional<int64_t> statement_time_us;
   // It has succeeded, and has read only pages. So only the master needs to repeat it.
   bool is_pure_read = false;
+  // Of a pure read before the block's first write. If these pages are unchanged, the master skips it too.
+  std::optional<PageReadSet> read_set;
 };
 
 struct SessionSetting {

@@ -101,7 +101,7 @@ void ConflictTable::record_history(std::span<const Resource> resources,
   uint64_t end_position = end_position_.load(std::memory_order_relaxed);
   for (const Resource resource : resources) {
     const size_t slot = get_slot(resource);
-    history_.push_back({resource, index, std::exchange(slots_[slot], index),
+    history_.push_back({resource, index, slots_[slot].exchange(index, std::memory_order_relaxed),
                         std::exchange(last_positions_[slot], static_cast<uint32_t>(end_position++))});
   }
   for (const storage::PageNumber number : new_pages) {
@@ -134,7 +134,8 @@ void ConflictTable::forget_writes_through(Index index) {
 }
 
 void ConflictTable::discard_after(Index index) {
-  for (Index& slot : slots_) slot = std::min(slot, index);
+  for (std::atomic<Index>& slot : slots_)
+    slot.store(std::min(slot.load(std::memory_order_relaxed), index), std::memory_order_relaxed);
   history_.clear();
   forget_writes_through(index);
 }

@@ -4,8 +4,10 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "dialect/execution_host.h"
+#include "execution/replica.h"
 #include "execution/worker_pool.h"
 #include "sql/request_ids/request_record.h"
 
@@ -37,6 +39,19 @@ T RecordingEnvironment::record_answer(T answer) {
                                    limits::kMaxCommandInputBytes));
   }
   return answer;
+}
+
+bool RecordingEnvironment::try_adopt_reads(const sql::PageReadSet& read_set) {
+  static auto& skipped_total = metrics::get_counter(
+      "quorate_skipped_block_queries_total", "Queries of blocks that the master has not had to repeat");
+  if (replica_ == nullptr) return false;
+  if (!layout_id_) layout_id_ = replica_->get_layout_id().value;
+  if (read_set.layout_id != *layout_id_ || *layout_id_ == storage::kUnknownLayoutId.value ||
+      read_set.index > get_transaction().get_snapshot().get_index() || !replica_->is_unchanged(read_set))
+    return false;
+  read_set_.insert(read_set_.end(), read_set.pages.begin(), read_set.pages.end());
+  skipped_total.Increment();
+  return true;
 }
 
 int64_t RecordingEnvironment::get_time_us() {

@@ -11,6 +11,8 @@
 
 namespace quorate::execution {
 
+class Replica;
+
 // What the master's and the followers' environments share.
 class EntryEnvironment : public sql::Environment {
  public:
@@ -24,7 +26,7 @@ class EntryEnvironment : public sql::Environment {
   int64_t draw_sequence_values(std::string_view name, int64_t count);
   std::vector<DrawnValue> take_drawn_values() { return std::move(drawn_values_); }
 
-  // The transaction of the attempt that uses this environment. Valid only during an interrupt check.
+  // The transaction of the attempt that uses this environment. Valid only during its execution.
   const storage::PageTransaction& get_transaction() const { return *transaction_; }
   void set_transaction(storage::PageTransaction& transaction) { transaction_ = &transaction; }
   // Whether the transaction delays a checkpoint, and cannot move on because a page that it read has changed.
@@ -53,7 +55,11 @@ class RecordingEnvironment final : public EntryEnvironment {
                        absl::FunctionRef<void()> check_interrupt)
       : EntryEnvironment(check_interrupt), records_(records), reusable_inputs_(reusable_inputs) {}
 
+  // Without this call, try_adopt_reads returns false.
+  void allow_adopted_reads(Replica& replica) { replica_ = &replica; }
+
   bool is_first_execution() const override { return true; }
+  bool try_adopt_reads(const sql::PageReadSet& read_set) override;
   int64_t get_time_us() override;
   sql::RandomSeed get_random_seed() override;
   std::optional<std::string> read_record(std::string_view key) override;
@@ -74,6 +80,8 @@ class RecordingEnvironment final : public EntryEnvironment {
   T record_answer(T answer);
 
   RecordState& records_;
+  Replica* replica_ = nullptr;
+  std::optional<uint64_t> layout_id_;
   ReusableInputs& reusable_inputs_;
   std::string inputs_;
   ResourceSet read_set_;

@@ -78,8 +78,7 @@ void WorkGroup::prefetch_command(const sql::Command& command, uint32_t position)
   if (!command.block_request_id.empty() && command.block_request_id.size() <= limits::kMaxRequestIdBytes)
     prefetch_request(sql::make_request_key(command.user, command.block_request_id));
   for (const sql::Statement& statement : command.statements) {
-    // Only the master, which also reads the records, executes it.
-    if (!reads_records_ && statement.expectation && statement.expectation->is_pure_read) continue;
+    if (statement.expectation && statement.expectation->is_pure_read) continue;  // It is seldom executed.
     const sql::Statement* const previous = std::exchange(state_.last_statement, &statement);
     if (previous == nullptr || previous->text != statement.text)
       state_.accesses.push_back(get_thread_executor().find_accesses(statement));

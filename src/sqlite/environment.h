@@ -68,6 +68,11 @@ class Environment {
 
   // Whether the execution repeats a log entry, whose expectations the master has checked.
   virtual bool is_log_replay() const { return false; }
+  // On a client's node: PageReadSet::layout_id.
+  virtual std::optional<uint64_t> find_layout_id() { return std::nullopt; }
+  // On the master: if the execution's snapshot has the same schema and the same contents of these pages,
+  // counts them as read, and returns true.
+  virtual bool try_adopt_reads(const PageReadSet& /*read_set*/) { return false; }
 
   // An import creates tables in any order, and its definitions were written for SQLite.
   virtual bool is_import() const { return false; }

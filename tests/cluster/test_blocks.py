@@ -1,6 +1,7 @@
 """Interactive blocks, which share SQLite connections, and whose reads only the master repeats."""
 
 import contextlib
+import random
 import time
 
 import pytest
@@ -82,3 +83,51 @@ def test_replicas_agree_although_they_skip_the_reads(cluster, connection, table,
         connection.execute(f"INSERT INTO {table} VALUES (3, now()::text)")
         cluster.nodes[0].query(f"UPDATE {table} SET value = 'b' WHERE id = 1")
     assert cluster.query_replicas(f"SELECT * FROM {table} ORDER BY id") == [(1, "b"), row]
+
+
+QUERIES = ["SELECT value FROM {table} WHERE id = {id}",
+           "SELECT count(*), max(value) FROM {table} WHERE id BETWEEN {id} AND {id} + 150",
+           "SELECT id FROM {table} WHERE id BETWEEN {id} AND {id} + 150 ORDER BY value",
+           "SELECT sum(id) OVER (ORDER BY id) FROM {table} WHERE id BETWEEN {id} AND {id} + 20",
+           "SELECT count(*) FROM {table} WHERE value = 'changed {id}'",
+           "SELECT a.value, b.value FROM {table} a JOIN {table} b ON b.id = a.id + 90 WHERE a.id = {id}",
+           "SELECT count(*) FROM information_schema.columns WHERE table_name = '{table}'"]
+CHANGES = ["UPDATE {table} SET value = 'changed {id}' WHERE id = {id}",
+           "DELETE FROM {table} WHERE id BETWEEN {id} AND {id} + 30",
+           "INSERT INTO {table} SELECT i, repeat('n', 900) FROM generate_series({id}, {id} + 20) AS i "
+           "ON CONFLICT DO NOTHING"]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_block_commits_exactly_if_its_queries_still_have_their_results(cluster, connection, table, seed):
+    """The master skips a query whose pages are unchanged, so a page missing from its list would show here."""
+    generator = random.Random(seed)
+    connection.execute(f"""CREATE TABLE {table}_log (n INT); CREATE INDEX {table}_value ON {table} (value);
+        INSERT INTO {table} SELECT i * 2, repeat('v', 200) || i FROM generate_series(1, 1500) AS i""")
+    master = cluster.wait_for_master()
+    earlier_skip_count = master.get_metric("quorate_skipped_block_queries_total")
+    outcomes = []
+    with cluster.nodes[0].connect() as other:
+        for number in range(80):
+            base_id = generator.randrange(1400) * 2
+
+            def format_statement(template):
+                return template.format(table=table, id=base_id + generator.choice([0, 0, 2, 11, 90, 400]))
+
+            queries = [format_statement(generator.choice(QUERIES)) for _ in range(3)]
+            connection.execute("BEGIN")
+            # In one round trip they share a connection, whose cache has the pages of the earlier ones.
+            cursor = connection.execute("; ".join(queries))
+            results = [cursor.fetchall()]
+            while cursor.nextset():
+                results.append(cursor.fetchall())
+            connection.execute(f"INSERT INTO {table}_log VALUES ({number})")
+            other.execute(f"ALTER TABLE {table} ADD c{number} INT" if number % 20 == 19
+                          else format_statement(generator.choice(CHANGES)))
+            is_unchanged = results == [other.execute(query).fetchall() for query in queries]
+            with contextlib.nullcontext() if is_unchanged else expect_sqlstate("40001"):
+                connection.execute("COMMIT")
+            outcomes.append(is_unchanged)
+    assert 10 < sum(outcomes) < 70
+    assert master.get_metric("quorate_skipped_block_queries_total") > earlier_skip_count + 20
+    assert cluster.query_replicas(f"SELECT count(*) FROM {table}_log") == [(sum(outcomes),)]

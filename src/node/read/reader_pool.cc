@@ -243,6 +243,11 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   bool signal_session(const sql::SessionActivity& session, bool terminates) override {
     return pool_.activity_.signal_session(session.node, {session.process_id, terminates});
   }
+  // A node's layout changes only to a new ID. So if the master has this one, the snapshot has it too.
+  std::optional<uint64_t> find_layout_id() override {
+    if (!layout_id_) layout_id_ = pool_.replica_.get_layout_id().value;
+    return layout_id_;
+  }
   std::vector<sql::Lock>* find_updated_rows() override { return &updated_rows_; }
   int64_t get_time_us() override { return block_time_us_ ? *block_time_us_ : get_wall_time_us(); }
   std::optional<int64_t> find_statement_time_us() override {
@@ -307,6 +312,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   sql::SuspendedTransactionPointer suspended_;
   uint64_t write_attempt_count_ = 0;  // At the suspension.
   std::vector<sql::Lock> updated_rows_;
+  std::optional<uint64_t> layout_id_;
   std::optional<KeyDraws> key_draws_;
   bool has_drawn_key_ = false;  // In the running statement.
   std::shared_ptr<const storage::RecordReader> records_;

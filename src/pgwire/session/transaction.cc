@@ -14,6 +14,7 @@ using sql::StatementKind;
 
 // How often a request may fail locally and then succeed on the master before the client gets 40001.
 constexpr int kMaxFlushAttemptCount = 16;
+constexpr size_t kMaxReadPageCount = 4096;
 constexpr std::string_view kCursorSavepointName = "quorate_cursor";
 
 bool is_schema_change(StatementKind kind) {
@@ -514,10 +515,13 @@ void Transaction::resolve_local_run(LocalRunResult result) {
     state_.has_unrecorded_read |= state_.has_deferred_unrecorded_read || !state_.executed.empty();
     state_.bytes = 0;
   } else {
-    for (const sql::Statement& statement : result.executed_statements) {
-      if (statement.expectation)
-        state_.expectation_bytes +=
-            statement.expectation->sequence_values.size() * sizeof(sql::SequenceValue);
+    for (sql::Statement& statement : result.executed_statements) {
+      if (!statement.expectation) continue;
+      state_.expectation_bytes += statement.expectation->sequence_values.size() * sizeof(sql::SequenceValue);
+      // Read sets must not make a command much larger.
+      std::optional<sql::PageReadSet>& read_set = statement.expectation->read_set;
+      state_.read_page_count += read_set ? read_set->pages.size() + 4 : 0;
+      if (state_.read_page_count > kMaxReadPageCount) read_set.reset();
     }
     std::ranges::move(result.executed_statements, std::back_inserter(state_.executed));
     state_.execution_time += result.execution_time;

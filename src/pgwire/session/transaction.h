@@ -130,6 +130,7 @@ class Transaction {
     std::vector<Savepoint> savepoints;
     size_t bytes = 0;
     size_t expectation_bytes = 0;  // The memory of the sequence values in `executed`.
+    size_t read_page_count = 0;    // The size of its read sets, in page numbers.
     size_t begin_index = 0;  // The statements before this index precede BEGIN, and some are still deferred.
     uint32_t block_request_index = 0;  // See sql::Command.
   };
