@@ -16,6 +16,9 @@ class MemoryLease;
 
 namespace quorate::sql {
 
+class ResultStream;
+class StreamDigest;
+
 using Digest = std::array<uint8_t, 16>;
 using RandomSeed = std::array<uint8_t, 32>;
 
@@ -50,6 +53,10 @@ struct Expectation {
   bool is_pure_read = false;
   // Of a pure read before the block's first write. If these pages are unchanged, the master skips it too.
   std::optional<PageReadSet> read_set;
+  // Unless it is 0, the result had a stream, and `result_digest` covers this many batches.
+  uint64_t streamed_batch_count = 0;
+  Unencoded<std::shared_ptr<const StreamDigest>>
+      stream_digest;  // On the client's node, it has their newest values.
 };
 
 struct SessionSetting {
@@ -61,6 +68,9 @@ struct SessionSetting {
 
 // Properties of the session that Statement::settings carries beside the real settings.
 inline constexpr const char* kDatabaseSetting = "quorate.database";
+inline constexpr const char* kTemporarySchemaSetting = "quorate.temporary_schema";
+// Present if the session has applied ParsedStatement::setting_changes.
+inline constexpr const char* kAppliedChangesSetting = "quorate.has_applied_changes";
 inline constexpr const char* kProcessIdSetting = "quorate.backend_pid";
 
 struct Statement {
@@ -94,6 +104,8 @@ struct StatementResult {
   // Of a large result: its part of the working memory pool, which lasts as long as the result.
   Unencoded<std::shared_ptr<MemoryLease>> lease;
   Unencoded<bool> is_repeated{};  // It is the recorded result of an earlier attempt with its request ID.
+  // If it is set, more rows may follow `values`, and `tag` does not count them.
+  Unencoded<std::shared_ptr<ResultStream>> stream;
 };
 
 // With an error, nothing took effect, and `statements` holds the results before the failing statement.
