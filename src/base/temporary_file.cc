@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <atomic>
 
@@ -112,6 +113,24 @@ void TemporaryFile::read_at(uint64_t offset, std::span<char> output) const {
     offset += byte_count;
     output = output.subspan(byte_count);
   }
+}
+
+FileMapping::FileMapping(const TemporaryFile& file) {
+  void* const address = mmap(nullptr, file.size_, PROT_READ, MAP_SHARED, file.descriptor_.get_number(), 0);
+  if (address == MAP_FAILED) throw_file_error("map", errno);
+  bytes_ = {static_cast<char*>(address), file.size_};
+  madvise(address, bytes_.size(), MADV_SEQUENTIAL);
+}
+
+FileMapping::~FileMapping() {
+  munmap(bytes_.data(), bytes_.size());
+}
+
+void FileMapping::release_before(size_t offset) {
+  const size_t end = offset - offset % kMiB;
+  if (end <= released_bytes_) return;
+  madvise(&bytes_[released_bytes_], end - released_bytes_, MADV_DONTNEED);
+  released_bytes_ = end;
 }
 
 }  // namespace quorate

@@ -46,9 +46,28 @@ class TemporaryFile {
   uint64_t get_size() const { return size_; }
 
  private:
+  friend class FileMapping;
+
   DiskLease lease_;
   Descriptor descriptor_;
   uint64_t size_ = 0;
+};
+
+// The contents of a file that is not empty, for one pass from start to end. Not thread-safe.
+class FileMapping {
+ public:
+  // Throws as TemporaryFile does.
+  explicit FileMapping(const TemporaryFile& file);
+  FileMapping(const FileMapping&) = delete;
+  ~FileMapping();
+
+  std::string_view get_bytes() const { return {bytes_.data(), bytes_.size()}; }
+  // Removes most of the bytes before `offset` from the resident size. They stay readable.
+  void release_before(size_t offset);
+
+ private:
+  std::span<char> bytes_;
+  size_t released_bytes_ = 0;
 };
 
 }  // namespace quorate

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/types.h"
 #include "dialect/types/value.h"
 
 namespace quorate {
@@ -72,6 +73,7 @@ struct Statement {
   std::string time_zone;                 // The session's TimeZone setting, or empty for UTC.
   Unencoded<bool> is_read_only;          // Whether a write must fail when it runs on the client's node.
   std::vector<SessionSetting> settings;  // Empty unless ParsedStatement::reads_settings.
+  std::string step;  // Empty, or an encoded Step. No client can set it. See sql/long_changes/steps.h.
 };
 
 // One write transaction.
@@ -94,6 +96,7 @@ struct StatementResult {
   Unencoded<bool> is_repeated{};  // It is the recorded result of an earlier attempt with its request ID.
   // If it is set, more rows may follow `values`, and `tag` does not count them.
   Unencoded<std::shared_ptr<ResultStream>> stream;
+  Unencoded<Duration> step_duration{};  // How long a Statement::step took on this node.
 };
 
 // With an error, nothing took effect, and `statements` holds the results before the failing statement.

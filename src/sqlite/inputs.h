@@ -27,6 +27,7 @@ class Inputs {
 
   // Constant within a transaction.
   int64_t get_time_us();
+  void set_time_us(int64_t time_us) { time_us_ = time_us; }
   // Constant within a statement, and not below get_time_us.
   int64_t get_statement_time_us();
   // The same as far as the client's node knows, for a decision that a replay does not repeat.

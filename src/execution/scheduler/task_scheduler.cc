@@ -1,6 +1,7 @@
 #include "execution/scheduler/task_scheduler.h"
 
 #include "base/sqlstate.h"
+#include "dialect/lock.h"
 #include "sql/local_failure.h"
 
 namespace quorate::execution {
@@ -22,6 +23,8 @@ constexpr Duration kInterruptScanInterval = milliseconds(20);
 
 constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
 constexpr Duration kMinIdleAnnouncedExecutionTime = milliseconds(500);  // If no short task ran meanwhile.
+// The steps of a long change take a few milliseconds by design, and would otherwise take twice as long.
+constexpr Duration kMinAnnouncedStepTime = milliseconds(25);
 // An announcement sends the work a second time, which delays later entries as its execution would. This is
 // half of a link of 1 Gbit/s.
 constexpr size_t kAnnouncedBytesPerMicrosecond = 64;
@@ -45,6 +48,10 @@ constexpr Duration kMaxJobDeferral = milliseconds(10'000);
 // jobs like it, so the wait ends after this long without progress, or if this many jobs are parked.
 constexpr Duration kBacklogProgressTimeout = std::chrono::seconds(10);
 constexpr size_t kMaxBacklogParkedJobCount = 4096;
+
+// Between the attempts of a task that waits for a large COPY.
+constexpr Duration kMinLoadWait = milliseconds(50);
+constexpr Duration kMaxLoadWait = milliseconds(2000);
 
 // No client retries a job, so it outlasts this node's own trouble. It also waits if even its failure cannot
 // be recorded.
@@ -166,6 +173,7 @@ void TaskScheduler::reserve_after_conflict(Run& run, std::span<const Resource> r
 bool TaskScheduler::should_announce(const Task& task, const AttemptOutcome& outcome) const {
   if (!task.long_task) return false;
   if (task.long_task->inputs) return true;
+  if (task.is_step && outcome.execution_time < kMinAnnouncedStepTime) return false;
   if (outcome.execution_time < std::chrono::microseconds(task.work->size() / kAnnouncedBytesPerMicrosecond))
     return false;
   if (last_short_index_ > outcome.snapshot_index) return outcome.execution_time >= kMinAnnouncedExecutionTime;
@@ -265,6 +273,11 @@ void TaskScheduler::fail_stale_attempt(Run& run, std::span<const Resource> read_
 
 TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, TimePoint now) {
   end_follower_wait(run, now);
+  // See sql::LoadLocks. The wait is no sign of overload, so it does not count as time in the queue.
+  if (error.sqlstate == sql::kLockNotAvailable) {
+    run.task.received_at = now + std::clamp((now - run.started_at) * kJobDeferralFactor, kMinLoadWait, kMaxLoadWait);
+    return defer_task(run, std::min(run.task.received_at, run.task.deadline));
+  }
   // Jobs that each fit a memory pool, but not together, would otherwise fail each other for ever.
   if (run.task.is_job() && error.sqlstate == sqlstate::kBusy && !run.task.has_sole_permit) {
     reservations_.release(run.task);

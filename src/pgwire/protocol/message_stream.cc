@@ -13,6 +13,8 @@ constexpr auto kIsSessionMessageType = [] {
 }();
 // No client library sends more, so a larger length means that the framing is lost.
 constexpr uint32_t kMaxPlausibleLength = kGiB;
+// A larger CopyData message is read as several.
+constexpr size_t kMaxWholeCopyDataBytes = kMiB;
 
 }  // namespace
 
@@ -59,6 +61,13 @@ std::optional<Message> MessageStream::read_buffered_message() {
   offset_ += discarded_count;
 
   const std::string_view unread = std::string_view(buffer_).substr(offset_);
+  if (remaining_copy_bytes_ != 0) {
+    if (unread.empty()) return std::nullopt;
+    const std::string_view part = unread.substr(0, remaining_copy_bytes_);
+    remaining_copy_bytes_ -= part.size();
+    offset_ += part.size();
+    return Message{.type = MessageType::kCopyData, .size = part.size(), .body = part};
+  }
   if (unread.size() < kMessageHeaderBytes) return std::nullopt;
   MessageReader header(unread);
   const char type = header.read_byte();
@@ -72,7 +81,10 @@ std::optional<Message> MessageStream::read_buffered_message() {
   }
 
   Message message{.type = static_cast<MessageType>(type), .size = length - sizeof length};
-  if (message.size > get_memory_shares().max_command_bytes) {
+  if (message.type == MessageType::kCopyData && message.size > kMaxWholeCopyDataBytes) {
+    remaining_copy_bytes_ = std::exchange(message.size, 0);
+    message.body.emplace();
+  } else if (message.size > get_memory_shares().max_command_bytes) {
     discard_count_ = message.size;
   } else if (unread.size() < kMessageHeaderBytes + message.size) {
     return std::nullopt;

@@ -52,6 +52,13 @@ void restrict_to_maintenance(const sql::ParsedStatement& parsed, const std::stri
             .hint = fmt::format(R"(Connect to the database "{}".)", database_name)});
 }
 
+Task<bool> write_copy_input(DatabaseClient& client, std::shared_ptr<CopyInput> input, bool is_complete) {
+  return client.await_reader([input = std::move(input), is_complete] {
+    input->write_to_file(is_complete);
+    return true;
+  });
+}
+
 }  // namespace
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
@@ -110,7 +117,10 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     if (must_confirm_login(kind)) co_await confirm_login(kind);
     start_open_queries(kind);
     sql::Statement statement = take_statement(*portal);
-    if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
+    if (kind == StatementKind::kCopyFrom) {
+      sql::Statement copy = std::move(statement);
+      statement = co_await run_copy_input(prepared, std::move(copy));
+    }
     if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
     if (messages_.is_message_cancelled()) throw SqlException(execution::make_cancellation_error());
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
@@ -243,28 +253,39 @@ Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement
   co_return sql::replace_password(statement.text, verifier);
 }
 
-Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& statement) {
-  const node::Interrupt interrupt = context_.client.make_interrupt(TimePoint::max());
+Task<sql::Statement> PortalRunner::run_copy_input(const PreparedStatement& prepared, sql::Statement copy) {
+  node::Interrupt interrupt = context_.client.make_interrupt(TimePoint::max());
+  const auto input = std::make_shared<CopyInput>();
+  co_await receive_copy_data(prepared, input, interrupt);
+  if (!input->is_large()) {
+    copy.copy_data = input->take_data();
+    co_return copy;
+  }
+  co_await write_copy_input(context_.client, input, /*is_complete=*/true);
+  interrupt.deadline = context_.make_deadline();
+  co_return co_await transaction_.prepare_large_copy(std::move(copy), prepared.parsed, input, interrupt);
+}
+
+Task<> PortalRunner::receive_copy_data(const PreparedStatement& statement, std::shared_ptr<CopyInput> input,
+                                       const node::Interrupt& interrupt) {
   if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
   const size_t column_count = co_await statements_.count_copy_columns(statement);
   append_copy_in_response(context_.get_output(), column_count,
                           std::get<sql::CopyDetails>(statement.parsed.details).options);
   is_receiving_copy_data_ = true;
   const absl::Cleanup end_copy = [this] { is_receiving_copy_data_ = false; };
-  std::string data;
   for (;;) {
-    const Message message = co_await messages_.read_message(data.size());
+    const Message message = co_await messages_.read_message(input->get_buffered_bytes());
     if (*interrupt.is_cancelled) throw SqlException(execution::make_cancellation_error());
     if (message.type == MessageType::kCopyDone) {
       // Up to version 17, psql sends its own terminator, which in CSV could be a value.
-      if (data.ends_with("\n\\.\n") || data == "\\.\n") {
-        if (context_.settings.find("application_name")->second == "psql") data.resize(data.size() - 3);
-      }
-      co_return data;
+      const bool is_binary = std::get<sql::CopyDetails>(statement.parsed.details).options.is_binary.value;
+      if (!is_binary && context_.settings.find("application_name")->second == "psql") input->remove_terminator();
+      co_return;
     }
     if (message.type == MessageType::kCopyData) {
-      check_command_bytes(data.size() + message.size, "COPY data size in bytes");
-      data.append(message.get_body());
+      input->append(message.get_body());
+      if (input->needs_write()) co_await write_copy_input(context_.client, input, /*is_complete=*/false);
     } else if (message.type == MessageType::kCopyFail) {
       const std::string_view cause = MessageReader(message.get_body()).read_string();
       sql::check_utf8(cause);

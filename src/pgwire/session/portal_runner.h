@@ -27,7 +27,10 @@ class PortalRunner {
   bool must_confirm_login(sql::StatementKind kind) const;
   Task<> confirm_login(sql::StatementKind kind);
   Task<std::string> hash_password(const PreparedStatement& statement);
-  Task<std::string> receive_copy_data(const PreparedStatement& statement);
+  // Returns the statement to defer for `copy`.
+  Task<sql::Statement> run_copy_input(const PreparedStatement& prepared, sql::Statement copy);
+  Task<> receive_copy_data(const PreparedStatement& statement, std::shared_ptr<CopyInput> input,
+ const node::Interrupt& interrupt);
   // Returns the statement index for the portal's slot, if the result depends on a commit.
   std::optional<size_t> run_session_statement(Portal& portal);
   Task<> declare_cursor(Portal& portal);

@@ -673,7 +673,7 @@ Task<> Transaction::handle_sync() {
   if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested)
     return run_deferred_statements();
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
-  const bool can_pipeline = !state_.has_ddl && !state_.is_cancelled &&
+  const bool can_pipeline = !state_.has_ddl && state_.loads.empty() && !state_.is_cancelled &&
                             !context_.settings.has_session_changes() && !has_request_id_after_setval() &&
                             !context_.locks.has_locks() && !has_deferred_locks() &&
                             (context_.is_pipelining || list_rewritten_rows().empty());

@@ -3,6 +3,7 @@
 #include "pgwire/session/local_run.h"
 #include "pgwire/session/session_context.h"
 #include "pgwire/session/statement_settings.h"
+#include "pgwire/session/stepped_load.h"
 
 namespace quorate::pgwire {
 
@@ -43,6 +44,11 @@ class Transaction {
 
   // Returns the statement's index, for its slot in the open reply.
   size_t defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed);
+
+  // Returns the statement to defer for a COPY FROM whose complete `input` is large: one that publishes its load,
+  // or else `copy` with the data. There must be no deferred work.
+  Task<sql::Statement> prepare_large_copy(sql::Statement copy, const sql::ParsedStatement& parsed,
+                                          std::shared_ptr<CopyInput> input, node::Interrupt interrupt);
 
   // Makes the deferred work fail with 57014, unless it is only a savepoint statement.
   void cancel_deferred_work();
@@ -130,6 +136,7 @@ class Transaction {
     std::map<size_t, std::shared_ptr<Portal>> deferred_cursors;  // By the index of their query in `deferred`.
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
+    std::vector<HeldLoad> loads;
     size_t bytes = 0;
     size_t expectation_bytes = 0;  // The memory of the sequence values in `executed`.
     size_t begin_index = 0;  // The statements before this index precede BEGIN, and some are still deferred.
@@ -168,6 +175,13 @@ class Transaction {
   void submit_to_pipeline();
   node::WriteRequest take_write_request();
   void end_transaction(bool is_committed);
+
+  // In transaction_loads.cc.
+  Task<sql::LoadPlan> plan_load(sql::Statement copy);
+  HeldLoad* find_extensible_load(const sql::LoadDefinition& definition);
+  Task<sql::PublishLoad> run_load(const sql::Statement& copy, const sql::ParsedStatement& parsed,
+                                  std::shared_ptr<CopyInput> input, sql::LoadPlan plan, node::Interrupt interrupt);
+  Task<> advance_snapshot(Index index);
 
   // In transaction_locks.cc.
   void record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed);

@@ -31,6 +31,34 @@ uint64_t DirectStatement::run_statement(std::span<const Value> parameters, const
   return paths.run_on_sqlite(paths.add_row);
 }
 
+// A statement copies each page that an earlier one has written, for its undo. These runs share one undo.
+std::optional<uint64_t> DirectStatement::try_run_repeatedly(ParameterSource read_parameters) {
+  const Program* const program = find_program();
+  if (program == nullptr) return std::nullopt;
+  Connection& connection = context_.connection;
+  const absl::Cleanup end_runs = [&] {
+    connection.get_call_journal().clear();
+    connection.revalidate_cached_pages();
+  };
+  storage::StatementPages pages(connection.get_pages());
+  context_.effects.set_savepoint();
+  uint64_t change_count = 0;
+  try {
+    while (const std::vector<Value>* parameters = read_parameters()) {
+      change_count += Interpreter(context_, *program, pages).run_program(*parameters, [](auto) {}).change_count;
+      if (context_.rows.has_violation()) fall_back("error");
+      connection.get_call_journal().clear();
+      pages.release_views();
+    }
+  } catch (const Fallback&) {
+    context_.effects.roll_back_to_savepoint();
+    context_.rows.restart_statement();
+    return std::nullopt;
+  }
+  pages.commit_changes();
+  return change_count;
+}
+
 const Program* DirectStatement::find_program() {
   if (get_mode() == Mode::kOff) return nullptr;
   if (const int count = sqlite3_stmt_status(statement_, SQLITE_STMTSTATUS_REPREPARE, 0);

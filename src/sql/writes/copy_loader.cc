@@ -13,8 +13,8 @@ namespace {
 
 constexpr const char* kCopyFieldFunction = "quorate_copy_field";
 
-[[noreturn]] void throw_line_error(Error error, const CopyDetails& copy, const CopyReader& reader) {
-  error.message = fmt::format("COPY {}, line {}: {}", copy.table, reader.get_line_number(), error.message);
+[[noreturn]] void throw_line_error(Error error, const CopyDetails& copy, size_t line_number) {
+  error.message = fmt::format("COPY {}, line {}: {}", copy.table, line_number, error.message);
   throw SqlException(std::move(error));
 }
 
@@ -53,7 +53,7 @@ uint64_t load_in_one_statement(TransactionContext& context, const Translation& i
         context.schema.get_traits(copy.table).has_trigger) {
       throw;
     }
-    throw_line_error(exception.get_error(), copy, reader);
+    throw_line_error(exception.get_error(), copy, reader.get_line_number());
   }
 }
 
@@ -79,8 +79,31 @@ uint64_t load_copy_rows(TransactionContext& context, CompiledStatement& insert, 
     try {
       row_count += insert.run(row, nullptr);
     } catch (const SqlException& exception) {
-      throw_line_error(exception.get_error(), copy, reader);
+      throw_line_error(exception.get_error(), copy, reader.get_line_number());
     }
+  }
+  return row_count;
+}
+
+uint64_t load_encoded_rows(CompiledStatement& insert, const CopyDetails& copy,
+                           std::string_view rows) {
+  std::vector<Value> row(insert.get_translation().columns.size());
+  std::optional<Decoder> decoder(rows);
+  size_t line_number = 0;
+  const auto read_row = [&]() -> const std::vector<Value>* {
+    if (decoder->is_at_end()) return nullptr;
+    line_number += decoder->read<uint64_t>();
+    for (Value& value : row) decoder->read_into(value);
+    return &row;
+  };
+  if (const std::optional<uint64_t> row_count = insert.try_run_repeatedly(read_row)) return *row_count;
+  decoder.emplace(rows);
+  line_number = 0;
+  uint64_t row_count = 0;
+  try {
+    while (read_row() != nullptr) row_count += insert.run(row, nullptr);
+  } catch (const SqlException& exception) {
+    throw_line_error(exception.get_error(), copy, line_number);
   }
   return row_count;
 }

@@ -21,7 +21,7 @@ std::pair<DeclaredType, DeclaredType> get_key_types(Schema& schema, const std::s
 }
 
 std::string format_orphan_query(SchemaCache& schema, const std::string& table,
-                                const std::function<bool(const ForeignKey&)>& is_checked) {
+                                const std::function<bool(const ForeignKey&)>& is_checked, std::string_view condition) {
   std::string conditions = "0";
   for (const ForeignKey& key : schema.get_traits(table).foreign_keys) {
     if (!is_checked(key) || key.parent_columns.size() != key.columns.size()) continue;
@@ -41,6 +41,7 @@ std::string format_orphan_query(SchemaCache& schema, const std::string& table,
     conditions += fmt::format("NOT EXISTS (SELECT 1 FROM {} parent WHERE {})", quote_identifier(key.parent),
                               fmt::join(matches, " AND "));
   }
+  if (!condition.empty()) conditions = fmt::format("{} AND ({})", condition, conditions);
   return fmt::format("SELECT 1 FROM {} child WHERE {} LIMIT 1", quote_identifier(table), conditions);
 }
 

@@ -9,9 +9,10 @@ namespace quorate::sql {
 std::pair<DeclaredType, DeclaredType> get_key_types(Schema& schema, const std::string& table,
                                                     const ForeignKey& key, size_t index);
 
-// A query that returns a row if any row lacks the parent of a checked key.
+// A query that returns a row if any row that meets `condition` lacks the parent of a checked key.
 std::string format_orphan_query(SchemaCache& schema, const std::string& table,
-                                const std::function<bool(const ForeignKey&)>& is_checked);
+                                const std::function<bool(const ForeignKey&)>& is_checked,
+ std::string_view condition = "");
 
 // Throws 23503 if a row lacks the parent that `column` refers to. ADD COLUMN does not check that.
 void check_column_references(TransactionContext& context, const std::string& table,

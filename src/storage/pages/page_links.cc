@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 #include "base/error.h"
@@ -108,6 +109,14 @@ PageLinks parse_page_links(ConstPageSpan page, PageReference reference) {
   PageParser parser(page, reference.number);
   return reference.is_overflow ? std::move(parser).parse_overflow_page()
                                : std::move(parser).parse_tree_page();
+}
+
+void clear_root_page(PageSpan page) {
+  constexpr size_t kContentStartOffset = 5;
+  const auto type = static_cast<char>(page[0] | kLeafFlag);
+  std::ranges::fill(page, 0);
+  page[0] = type;
+  boost::endian::store_big_u16(reinterpret_cast<uint8_t*>(&page[kContentStartOffset]), kUsableBytes);
 }
 
 size_t count_child_pages(ConstPageSpan page) {

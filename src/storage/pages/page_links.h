@@ -23,6 +23,9 @@ struct PageLinks {
 // `page` is the one that `reference` names. Throws CorruptionError if it is malformed.
 PageLinks parse_page_links(ConstPageSpan page, PageReference reference);
 
+// Makes the root of a b-tree, other than page 1, that of an empty tree of the same kind.
+void clear_root_page(PageSpan page);
+
 // Returns 0 unless `page` looks like an interior page of a B-tree, other than page 1.
 size_t count_child_pages(ConstPageSpan page);
 // `index` is below that count. Any bytes give some number.

@@ -14,6 +14,7 @@ namespace quorate::storage {
 class PageOverlay {
  public:
   size_t get_size() const { return writes_.size(); }
+  std::span<const PageWrite> get_pages() const { return writes_; }
 
   // The result is null or valid until the next change.
   PageWrite* find_page(PageNumber number) {

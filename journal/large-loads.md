@@ -1,0 +1,41 @@
+# Large loads
+
+A `COPY FROM` was one command: held in memory, limited to the size of a log entry, and run by one worker while every later commit waited. It must instead reach the log in bounded entries, become visible at one index, and leave identical pages on all nodes.
+
+## Where the rows wait
+
+| option | verdict |
+| --- | --- |
+| Log the data in parts, and run one command that spills its pages | Followers apply in order, so all commits stop for the length of the load. |
+| Insert into the real trees, and hide the rows by a filter | Every query, index and the direct path must know the filter. An abort deletes row by row. |
+| Insert into the real trees, and give others the old pages through a map | A lookup for every page that the main workload reads, and the map is state outside the file. |
+| A shadow table, to which other writers also write | It begins with a copy of the table. Triggers, foreign keys and error messages need the real name. |
+| **Copy-on-write forks of the b-trees, and a swap of root pages** | Chosen. It costs what the load touches, and others pay nothing. |
+
+A step puts the fork's root at the original's page number, in its own overlay. So the ordinary insert runs, with its constraints, triggers and indexes. Before the step commits, each page that it wrote and
+that the original still uses gets a new number, and so do its ancestors (`storage/pages/tree_fork`). All state is in tables of the database, so checkpoints, snapshots, backups and failovers need no code of their own.
+
+- `quorate_internal_loads` has each load's definition and locks.
+- `quorate_internal_load_<id>` has its progress, the roots of its forks, and two sets of pages: those that only the forks use, and those that only the originals use.
+- Publication and abort each move one of these sets to `quorate_internal_garbage`, whose pages are then freed in steps. So neither takes time in proportion to the data.
+
+## Steps
+
+- The client's node parses the data. The other nodes replay typed rows, and parsing overlaps the inserts.
+- The data is first written to a temporary file. Overlap with the transfer would be faster on a slow network, but a client that stalls would then hold the table's lock.
+- A step is sized to take 4 ms. Steps are numbered, and a repeated one does nothing, so the node sends them again after a failover, and the load goes on.
+- The step that publishes stands for the `COPY` in its transaction. So blocks, savepoints and request IDs work as for any statement.
+- The client's node renews its loads every 2 s. The master aborts one that has been silent for 10 s.
+
+## Other writers
+
+The original must not change while a fork shares its pages. So other writers of the table wait on the master, without a worker, as do those that could remove a parent key. Readers never wait.
+PostgreSQL lets them write. That would need copy-on-write in both directions, and a log of their changes that the load applies before it publishes, failing on a duplicate key.
+
+## What remains
+
+- Concurrent writers of the loaded table, as above. Their wait ignores `lock_timeout`.
+- A large `COPY` into a table that its own block has created, altered or written, other than emptied. It runs as one command if that fits.
+- Deferred foreign keys are checked at each step, and not at `COMMIT`.
+- A commit that waits for a load keeps its row locks. If the load's block then needs one of them, only a timeout ends the wait.
+- Schema changes. `DROP` and `TRUNCATE` need a kind of garbage row that holds a root page, and is expanded in steps. An index build is a load into one fork that starts empty, with the table as its source.

@@ -1,0 +1,69 @@
+#include "sql/long_changes/load_locks.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/lock.h"
+#include "dialect/syntax/ascii.h"
+#include "sqlite/nondeterministic_error.h"
+
+namespace quorate::sql {
+
+bool has_internal_table(Connection& connection, const char* name) {
+  // The query makes SQLite load its schema, and throws if that fails.
+  connection.run_query("SELECT 1 FROM sqlite_schema LIMIT 0");
+  return sqlite3_table_column_metadata(connection.get_handle(), "main", name, nullptr, nullptr, nullptr, nullptr,
+                                       nullptr, nullptr) == SQLITE_OK;
+}
+
+const std::vector<LoadLocks::Load>& LoadLocks::list_loads() {
+  if (loads_) return *loads_;
+  std::vector<Load> loads;
+  if (has_internal_table(connection_, kLoadTable)) {
+    for (const Row& row : connection_.run_query(fmt::format("SELECT id, definition FROM {}", kLoadTable)))
+      loads.push_back({std::get<int64_t>(row[0]), decode<LoadDefinition>(std::get<Blob>(row[1]).bytes)});
+  }
+  return loads_.emplace(std::move(loads));
+}
+
+const LoadLocks::Load* LoadLocks::find_load(LoadId id) {
+  const auto found = std::ranges::find(list_loads(), id, &Load::id);
+  return found != loads_->end() ? &*found : nullptr;
+}
+
+bool LoadLocks::is_locked(const std::string& table) {
+  return std::ranges::any_of(list_loads(), [&](const Load& load) {
+    return std::ranges::count(load.definition.locks, to_lower(table), &TableLock::table) != 0;
+  });
+}
+
+void LoadLocks::check_change(const std::string& table, TableLockMode mode) {
+  if (!is_enforced_ || step_load_id_ != 0) return;
+  for (const auto& [id, definition] : list_loads()) {
+    for (const TableLock& lock : definition.locks) {
+      if (lock.mode < mode || !equals_ignoring_case(lock.table, table)) continue;
+      // The forks share no page with that table.
+      const bool is_replaced = definition.starts_empty && lock.table == definition.table;
+      if (!is_replaced || std::ranges::count(list_published_ids(), id) == 0) throw_conflict(lock.table);
+    }
+  }
+}
+
+std::vector<LoadId> LoadLocks::list_published_ids() const {
+  std::vector<LoadId> ids;
+  for (const Statement& statement : statements_) {
+    if (!statement.step.empty() && !is_intermediate_step(statement))
+      ids.push_back(std::get<PublishLoad>(decode<Step>(statement.step)).id);
+  }
+  return ids;
+}
+
+void LoadLocks::throw_conflict(const std::string& table, bool holds_load) const {
+  const bool may_wait = !holds_load && list_published_ids().empty();
+  throw NondeterministicError{
+      {.sqlstate = may_wait ? kLockNotAvailable : sqlstate::kSerializationFailure,
+       .message = fmt::format("a large COPY has locked the table \"{}\"", table),
+       .hint = may_wait ? "" : "A transaction with a large COPY of its own does not wait. Retry it."}};
+}
+
+}  // namespace quorate::sql

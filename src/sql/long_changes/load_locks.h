@@ -1,0 +1,58 @@
+#pragma once
+
+#include "sql/long_changes/steps.h"
+#include "sqlite/connection.h"
+
+namespace quorate::sql {
+
+// Has a row for each load that has begun and not ended. It changes only together with the schema.
+inline constexpr const char* kLoadTable = "quorate_internal_loads";
+
+bool has_internal_table(Connection& connection, const char* name);
+
+// Stops the writes that the loads' locks exclude, by throwing NondeterministicError: 55P03, upon which the
+// master runs the command again later, or 40001 if its wait could be a deadlock. Not thread-safe.
+class LoadLocks {
+ public:
+  struct Load {
+    LoadId id = 0;
+    LoadDefinition definition;
+  };
+
+  explicit LoadLocks(Connection& connection) : connection_(connection) {}
+
+  // Valid until clear.
+  const std::vector<Load>& list_loads();
+  const Load* find_load(LoadId id);
+  bool is_locked(const std::string& table);
+  // Required after every schema change, and after its rollback.
+  void clear() { loads_.reset(); }
+
+  // A block on its client's node is not stopped, since its commit is.
+  void begin_transaction(bool is_enforced) {
+    is_enforced_ = is_enforced;
+    statements_ = {};
+    step_load_id_ = 0;
+  }
+  // `statements` must outlast the transaction.
+  void set_statements(std::span<const Statement> statements) { statements_ = statements; }
+  // The transaction writes the forks of that load, so no lock concerns it.
+  void enter_load(LoadId id) { step_load_id_ = id; }
+  bool is_enforced() const { return is_enforced_; }
+
+  // `mode` is the weakest that excludes the change.
+  void check_change(const std::string& table, TableLockMode mode);
+  // For a change that `table` of some load excludes.
+  [[noreturn]] void throw_conflict(const std::string& table, bool holds_load = false) const;
+
+ private:
+  std::vector<LoadId> list_published_ids() const;
+
+  Connection& connection_;
+  std::optional<std::vector<Load>> loads_;
+  bool is_enforced_ = false;
+  std::span<const Statement> statements_;
+  LoadId step_load_id_ = 0;
+};
+
+}  // namespace quorate::sql

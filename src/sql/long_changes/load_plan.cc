@@ -1,0 +1,126 @@
+#include "sql/long_changes/load_plan.h"
+
+#include <fmt/format.h>
+
+#include "dialect/syntax/ascii.h"
+#include "dialect/syntax/table_names.h"
+#include "sql/long_changes/load_store.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum TableLockMode;
+
+bool is_primary_key(SchemaCache& schema, const std::string& table, const std::vector<std::string>& columns) {
+  const Table* definition = schema.find_table(table);
+  return definition != nullptr && std::ranges::all_of(columns, [&](const std::string& name) {
+           return std::ranges::any_of(definition->columns, [&](const TableColumn& column) {
+             return column.is_key && equals_ignoring_case(column.name, name);
+           });
+         });
+}
+
+std::vector<TableLock> list_locks(SchemaCache& schema, const std::string& target, const PreparedStatement& insert) {
+  std::map<std::string, TableLockMode> modes;
+  const auto add_lock = [&](const std::string& table, TableLockMode mode) {
+    TableLockMode& strongest = modes.try_emplace(to_lower(table), mode).first->second;
+    strongest = std::max(strongest, mode);
+  };
+  const TableTraits& target_traits = schema.get_traits(target);
+  for (const std::string& table : insert.queried_tables) add_lock(table, kContents);
+  for (const std::string& table : insert.written_tables) {
+    add_lock(table, kFork);
+    for (const ForeignKey& key : schema.get_traits(table).foreign_keys)
+      add_lock(key.parent, is_primary_key(schema, key.parent, key.parent_columns) ? kPrimaryKeys : kRows);
+    // The load may then remove the parent of a new row.
+    if (target_traits.has_trigger || target_traits.may_replace_rows) {
+      for (const std::string& child : schema.list_referring_tables(table)) add_lock(child, kContents);
+    }
+  }
+  std::vector<TableLock> locks;
+  for (const auto& [table, mode] : modes) {
+    if (schema.find_table(table) != nullptr) locks.push_back({table, mode});
+  }
+  return locks;
+}
+
+// Their effects are in no tree of the load, and so could not be undone.
+bool calls_job_or_sequence_function(const SchemaObject& object) {
+  return has_token(object.sql, [](const Token& token, const Token& next) {
+    return token.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job", "setval"}) && next.is("(");
+  });
+}
+
+// Sets `definition.starts_empty`.
+std::string find_obstacle(TransactionContext& context, LoadDefinition& definition) {
+  const TableTraits& traits = context.schema.get_traits(definition.table);
+  if (traits.has_self_reference && (traits.has_trigger || traits.may_replace_rows))
+    return "its table has both a foreign key to itself and a trigger or a REPLACE clause";
+  for (const auto& [table, mode] : definition.locks) {
+    if (mode == kFork && std::ranges::any_of(context.schema.list_table_objects(table), calls_job_or_sequence_function))
+      return fmt::format("the table \"{}\" has a trigger or a default that calls setval or changes jobs", table);
+    if (std::ranges::none_of(context.block_written_tables,
+                             [&](const std::string& name) { return equals_ignoring_case(name, table); }))
+      continue;
+    if (table != definition.table ||
+        !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty())
+      return fmt::format("its transaction has already written the table \"{}\"", table);
+    definition.starts_empty = true;
+  }
+  return "";
+}
+
+void add_definitions(Hasher& hasher, SchemaCache& schema, const TableLock& lock) {
+  for (const SchemaObject& object : schema.list_table_objects(lock.table))
+    hasher.add_values(object.name, object.sql);
+  if (lock.mode == kFork) hasher.add_values(schema.list_referring_tables(lock.table));
+}
+
+// Also covers the root pages, which a rebuild changes.
+Digest hash_table_storage(TransactionContext& context, const TableLock& lock) {
+  Hasher hasher;
+  add_definitions(hasher, context.schema, lock);
+  for (const auto& [name, root] : list_trees(context, lock.table)) hasher.add_values(root);
+  return hasher.take_digest();
+}
+
+}  // namespace
+
+LoadPlan plan_load(TransactionContext& context, const std::string& table, const CompiledStatement& insert) {
+  LoadPlan plan{.definition = {to_lower(table), list_locks(context.schema, table, insert.get_prepared())},
+                .columns = insert.get_translation().columns};
+  plan.definition.schema_digest = hash_locked_definitions(context, plan.definition.locks);
+  plan.obstacle = find_obstacle(context, plan.definition);
+  plan.has_deferred_key = std::ranges::any_of(plan.definition.locks, [&](const TableLock& lock) {
+    return lock.mode == kFork && context.schema.get_traits(lock.table).has_deferred_key;
+  });
+  for (const LoadLocks::Load& load : context.rows.get_load_locks().list_loads())
+    plan.unpublished_load_ids.push_back(load.id);
+  return plan;
+}
+
+Digest hash_locked_definitions(TransactionContext& context, std::span<const TableLock> locks) {
+  Hasher hasher;
+  for (const TableLock& lock : locks) add_definitions(hasher, context.schema, lock);
+  return hasher.take_digest();
+}
+
+void guard_locked_definitions(TransactionContext& context, std::string_view verb,
+                              absl::FunctionRef<void()> change_schema) {
+  LoadLocks& locks = context.rows.get_load_locks();
+  std::vector<std::pair<TableLock, Digest>> digests;
+  if (locks.is_enforced()) {
+    for (const LoadLocks::Load& load : locks.list_loads()) {
+      for (const TableLock& lock : load.definition.locks)
+        digests.emplace_back(lock, hash_table_storage(context, lock));
+    }
+  }
+  // It writes the pages of indexes, and changes neither a row nor a definition.
+  if (!digests.empty() && verb.starts_with("REINDEX")) locks.throw_conflict(digests.front().first.table);
+  change_schema();
+  for (const auto& [lock, digest] : digests) {
+    if (hash_table_storage(context, lock) != digest) locks.throw_conflict(lock.table);
+  }
+}
+
+}  // namespace quorate::sql

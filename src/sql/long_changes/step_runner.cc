@@ -1,0 +1,259 @@
+#include "sql/long_changes/step_runner.h"
+
+#include <fmt/ranges.h>
+
+#include "base/sqlstate.h"
+#include "sql/long_changes/load_plan.h"
+#include "sql/long_changes/load_store.h"
+#include "sql/privilege_check.h"
+#include "sql/request_ids/request_record.h"
+#include "sql/schema/stored_definition.h"
+#include "sql/writes/copy_loader.h"
+#include "sql/writes/reference_check.h"
+#include "sqlite/nondeterministic_error.h"
+
+namespace quorate::sql {
+namespace {
+
+using storage::TreeFork;
+
+constexpr int kCheckedRowsPerStep = 2000;
+
+template <typename Result>
+StatementResult make_result(const Result& result) {
+  return {.columns = {{"result", Type::kBytea}}, .values = {Blob{encode(result)}}};
+}
+
+// The columns by which the table's b-tree is ordered, as a list for SQL.
+std::string format_row_key(TransactionContext& context, const std::string& table) {
+  std::vector<std::string> columns;
+  for (const Row& row : run_pragma(context.connection, "index_info", table)) columns.push_back(get_text(row[2]));
+  return quote_identifiers(columns.empty() ? context.schema.get_traits(table).key_columns : columns);
+}
+
+std::string format_parameters(size_t first_number, size_t count) {
+  std::vector<std::string> parameters;
+  while (parameters.size() < count) parameters.push_back(fmt::format("?{}", first_number + parameters.size()));
+  return fmt::format("({})", fmt::join(parameters, ", "));
+}
+
+class StepRunner {
+ public:
+  StepRunner(TransactionContext& context, StatementPlan& plan, const Statement& statement)
+      : context_(context), plan_(plan), statement_(statement) {}
+
+  StatementResult operator()(const PlanLoad&) {
+    const CompiledStatement& insert = plan_.compile(context_);
+    return make_result(plan_load(context_, insert.get_prepared().written_tables.at(0), insert));
+  }
+
+  StatementResult operator()(const BeginLoad& step) {
+    context_.check_may_write("COPY FROM", Role::kReadWrite);
+    if (locks_.find_load(step.id) != nullptr) return make_result(LoadProgress());
+    if (const std::optional<Operand>& id = plan_.get_parsed().request_id;
+        id && context_.records.read_record(
+                  make_statement_request_key(context_.user, id->get_value(statement_.parameters))))
+      throw make_request_reused_error();
+    const LoadDefinition& definition = step.definition;
+    if (hash_locked_definitions(context_, definition.locks) != definition.schema_digest) {
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         "its transaction, or a concurrent one, has created or altered a table that it uses");
+    }
+    check_accesses(context_, plan_.compile(context_).get_translation().accesses);
+    check_other_loads(step);
+
+    LoadState state{.earlier_ids = step.earlier_ids};
+    for (const auto& [table, mode] : definition.locks) {
+      if (mode != TableLockMode::kFork) continue;
+      for (auto& [name, root] : list_trees(context_, table)) {
+        state.tree_names.push_back(std::move(name));
+        state.trees.push_back({.root = root, .starts_empty = definition.starts_empty && table == definition.table});
+      }
+    }
+    for (const auto& [name, root] : list_trees(context_, "sqlite_sequence")) state.sequence_root = root;
+    LoadStore(context_, step.id).create_load(definition, state);
+    return make_result(LoadProgress());
+  }
+
+  StatementResult operator()(const LoadRows& step) {
+    context_.inputs.set_time_us(step.time_us);
+    return run_in_forks(step.id, step.step_number, [&](const std::string& table, LoadState& state) {
+      CompiledStatement& insert = plan_.compile(context_);
+      const auto& copy = std::get<CopyDetails>(plan_.get_parsed().details);
+      if (!context_.schema.get_traits(table).has_self_reference) {
+        state.progress.row_count += load_encoded_rows(insert, copy, step.rows);
+        return;
+      }
+      // A row's parent may come in a later step.
+      context_.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {
+        CompiledStatement unchecked_insert(context_, "", "COPY", insert.get_translation());
+        state.progress.row_count += load_encoded_rows(unchecked_insert, copy, step.rows);
+      });
+      state.progress.has_unchecked_keys = true;
+      state.checked_key.clear();
+    });
+  }
+
+  StatementResult operator()(const CheckLoadKeys& step) {
+    return run_in_forks(step.id, step.step_number, [&](const std::string& table, LoadState& state) {
+      if (state.progress.has_unchecked_keys) check_next_keys(table, state);
+    });
+  }
+
+  StatementResult operator()(const PublishLoad& step) {
+    context_.check_may_write("COPY FROM", Role::kReadWrite);
+    if (step.failure) throw SqlException(*step.failure);
+    const LoadDefinition definition = get_definition(step.id);
+    LoadStore store(context_, step.id);
+    const LoadState state = store.read_state();
+    Connection& connection = context_.connection;
+    if (state.step_count != step.step_count || state.progress.has_unchecked_keys ||
+        (definition.starts_empty &&
+         !connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(definition.table))).empty()))
+      throw SqlException(sqlstate::kSerializationFailure, "the table of a large COPY has changed since its load");
+    for (const storage::ForkedTree& tree : state.trees) {
+      if (tree.fork_root != 0) store.add_replaced(tree.root);
+    }
+    store.write_state(state);
+    store.remove_load(/*is_published=*/true);
+    connection.run_as_ddl([&] {
+      edit_schema(context_, [&] {
+        for (size_t index = 0; index < state.trees.size(); ++index) {
+          if (state.trees[index].fork_root == 0) continue;
+          connection.run_query("UPDATE sqlite_schema SET rootpage = ?1 WHERE name = ?2 AND rootpage != 0",
+                               {int64_t{state.trees[index].fork_root}, state.tree_names[index]});
+        }
+      });
+    });
+    return {.tag = format_command_tag("COPY", step.row_count)};
+  }
+
+  StatementResult operator()(const RenewLoad& step) {
+    if (locks_.find_load(step.id) == nullptr) return {};
+    LoadStore store(context_, step.id);
+    LoadState state = store.read_state();
+    ++state.renewal_count;
+    store.write_state(state);
+    return {};
+  }
+
+  StatementResult operator()(const AbortLoad& step) {
+    if (locks_.find_load(step.id) != nullptr) LoadStore(context_, step.id).remove_load(/*is_published=*/false);
+    return {};
+  }
+
+  StatementResult operator()(const FreeGarbage&) {
+    free_garbage(context_);
+    return {};
+  }
+
+  StatementResult operator()(const ListPendingChanges&) {
+    PendingChanges changes{.has_garbage = has_garbage(context_)};
+    for (const LoadLocks::Load& load : locks_.list_loads()) {
+      const LoadState state = LoadStore(context_, load.id).read_state();
+      changes.loads.push_back({load.id, state.step_count + state.renewal_count});
+    }
+    return make_result(changes);
+  }
+
+ private:
+  const LoadDefinition& get_definition(LoadId id) {
+    if (const LoadLocks::Load* load = locks_.find_load(id)) return load->definition;
+    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                             .message = "the master has undone a large COPY, because its node was out of contact",
+                             .hint = "Retry the transaction."});
+  }
+
+  // A load may read what an earlier one of its block has written.
+  void check_other_loads(const BeginLoad& step) {
+    for (const auto& [id, definition] : locks_.list_loads()) {
+      const bool is_earlier = std::ranges::count(step.earlier_ids, id) != 0;
+      for (const TableLock& lock : step.definition.locks) {
+        const auto other = std::ranges::find(definition.locks, lock.table, &TableLock::table);
+        if (other != definition.locks.end() &&
+            (lock.mode == TableLockMode::kFork || (other->mode == TableLockMode::kFork && !is_earlier)))
+          locks_.throw_conflict(lock.table, /*holds_load=*/!step.earlier_ids.empty());
+      }
+    }
+  }
+
+  StatementResult run_in_forks(LoadId id, uint64_t step_number,
+                               absl::FunctionRef<void(const std::string&, LoadState&)> run) {
+    context_.check_may_write("COPY FROM", Role::kReadWrite);
+    const std::string table = get_definition(id).table;
+    LoadStore store(context_, id);
+    LoadState state = store.read_state();
+    if (step_number < state.step_count) return make_result(state.progress);
+    if (step_number > state.step_count)
+      throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "an earlier step of the COPY has failed");
+    std::vector<storage::ForkedTree> earlier_trees;
+    for (const LoadId earlier_id : state.earlier_ids) {
+      get_definition(earlier_id);
+      std::ranges::copy(LoadStore(context_, earlier_id).read_state().trees, std::back_inserter(earlier_trees));
+    }
+
+    Connection& connection = context_.connection;
+    storage::PageTransaction& pages = connection.get_pages();
+    locks_.enter_load(id);
+    call_external([&] {
+      for (const auto* trees : {&earlier_trees, &state.trees}) {
+        for (const storage::ForkedTree& tree : *trees) TreeFork::enter_fork(pages, tree);
+      }
+    });
+    connection.revalidate_cached_pages();
+    run(table, state);
+    connection.commit_transaction();
+    connection.defer_transaction();
+
+    call_external([&] { pages.settle_freelist(); });
+    for (const storage::ForkedTree& tree : earlier_trees) TreeFork::leave_fork(pages, tree);
+    connection.revalidate_cached_pages();
+    if (context_.records.get_written_key_count() != 0 || connection.has_run_ddl() ||
+        !call_external([&] { return TreeFork::store_forks(pages, state.trees, state.sequence_root, store); })) {
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         "its rows cause a change of jobs, of a sequence's position or of the schema");
+    }
+    connection.revalidate_cached_pages();
+    ++state.step_count;
+    store.write_state(state);
+    return make_result(state.progress);
+  }
+
+  void check_next_keys(const std::string& table, LoadState& state) {
+    Connection& connection = context_.connection;
+    const std::string key = format_row_key(context_, table);
+    Row bounds = std::exchange(state.checked_key, {});
+    std::string range = bounds.empty() ? "1" : fmt::format("({}) > {}", key, format_parameters(1, bounds.size()));
+    std::vector<Row> last_keys =
+        connection.run_query(fmt::format("SELECT {0} FROM {1} WHERE {2} ORDER BY {0} LIMIT 1 OFFSET {3}", key,
+                                         quote_identifier(table), range, kCheckedRowsPerStep),
+                             bounds);
+    state.progress.has_unchecked_keys = !last_keys.empty();
+    if (!last_keys.empty()) {
+      state.checked_key = std::move(last_keys.front());
+      range += fmt::format(" AND ({}) <= {}", key, format_parameters(bounds.size() + 1, state.checked_key.size()));
+      bounds.insert(bounds.end(), state.checked_key.begin(), state.checked_key.end());
+    }
+    const auto is_checked = [](const ForeignKey&) { return true; };
+    if (connection.run_query(format_orphan_query(context_.schema, table, is_checked, range), bounds).empty()) return;
+    throw SqlException(Error{.sqlstate = sqlstate::kForeignKeyViolation,
+                             .message = fmt::format("COPY {}: a row violates a foreign key constraint", table),
+                             .table = table});
+  }
+
+  TransactionContext& context_;
+  LoadLocks& locks_ = context_.rows.get_load_locks();
+  StatementPlan& plan_;
+  const Statement& statement_;
+};
+
+}  // namespace
+
+StatementResult run_step(TransactionContext& context, StatementPlan& plan, const Statement& statement) {
+  const TimePoint started_at = Clock::now();
+  StatementResult result = std::visit(StepRunner(context, plan, statement), decode<Step>(statement.step));
+  result.step_duration.value = Clock::now() - started_at;
+  return result;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,127 @@
+// The steps of changes that are too large for one command. Each is a statement with Statement::step, and mostly
+// a command of its own. See journal/large-loads.md.
+//
+// A load inserts the rows of one COPY into forks of the trees that it writes, and PublishLoad makes those the
+// real trees. Meanwhile its locks make other writes to these tables wait.
+#pragma once
+
+#include "dialect/command.h"
+
+namespace quorate::sql {
+
+// Positive, and drawn at random by the client's node.
+using LoadId = int64_t;
+
+// Each stops the writes that the ones before it stop.
+enum class TableLockMode : uint8_t {
+  kPrimaryKeys,  // Deletes, and updates of the primary key.
+  kRows,         // All updates.
+  kContents,     // Inserts.
+  kFork,         // The load writes the table.
+};
+
+struct TableLock {
+  std::string table;  // In lower case.
+  TableLockMode mode{};
+
+  bool operator==(const TableLock&) const = default;
+};
+
+struct LoadDefinition {
+  std::string table;  // In lower case.
+  std::vector<TableLock> locks;
+  Digest schema_digest{};     // Of the locked tables' definitions.
+  bool starts_empty = false;  // The client's block has emptied `table`, and does so again at its commit.
+};
+
+struct LoadPlan {
+  LoadDefinition definition;
+  std::vector<Column> columns;
+  std::string obstacle;           // Why the COPY cannot run in steps, if it cannot.
+  bool has_deferred_key = false;  // The steps check it early.
+  std::vector<LoadId> unpublished_load_ids;
+};
+
+// These have the text of the COPY.
+
+// A read on the client's node, in its block. Its result is a LoadPlan.
+struct PlanLoad {};
+// Takes the locks, and waits for those of other loads. Its result, like that of the next two, is a LoadProgress.
+struct BeginLoad {
+  LoadId id = 0;
+  LoadDefinition definition;
+  std::vector<LoadId> earlier_ids;  // Those that the client's block has published.
+};
+// Steps take effect in the order of their numbers, from 0. A repeated one does nothing, and an early one fails.
+struct LoadRows {
+  LoadId id = 0;
+  uint64_t step_number = 0;
+  int64_t time_us = 0;    // For now().
+  std::string_view rows;  // From append_load_row.
+};
+// Checks the foreign keys of some more rows, in a table that refers to itself.
+struct CheckLoadKeys {
+  LoadId id = 0;
+  uint64_t step_number = 0;
+};
+// Stands for the COPY in its transaction. Statement::copy_data is a digest of the data, for a request ID.
+struct PublishLoad {
+  LoadId id = 0;
+  uint64_t step_count = 0;
+  uint64_t row_count = 0;
+  std::optional<Error> failure;  // The statement fails with it, which a request ID may then record.
+};
+
+// These have no text, and do nothing if their load has ended.
+
+struct RenewLoad {
+  LoadId id = 0;
+};
+struct AbortLoad {
+  LoadId id = 0;
+};
+// Frees some of the pages that ended loads have left.
+struct FreeGarbage {};
+// A read. Its result is a PendingChanges.
+struct ListPendingChanges {};
+
+using Step = std::variant<PlanLoad, BeginLoad, LoadRows, CheckLoadKeys, PublishLoad, RenewLoad, AbortLoad,
+                          FreeGarbage, ListPendingChanges>;
+
+struct LoadProgress {
+  uint64_t row_count = 0;  // Of all steps.
+  bool has_unchecked_keys = false;
+};
+
+struct PendingChanges {
+  struct Load {
+    LoadId id = 0;
+    uint64_t activity_count = 0;  // Rises with each step and renewal.
+  };
+
+  std::vector<Load> loads;
+  bool has_garbage = false;
+};
+
+// `line_count` is the difference between the numbers of the row's line and that of the step's previous row.
+inline void append_load_row(std::string& rows, uint64_t line_count, std::span<const Value> values) {
+  encode_to(rows, line_count);
+  for (const Value& value : values) encode_to(rows, value);
+}
+
+inline Statement make_step_statement(const Step& step, Statement statement = {}) {
+  statement.step = encode(step);
+  return statement;
+}
+
+template <typename Result>
+Result decode_step_result(const StatementResult& result) {
+  return decode<Result>(std::get<Blob>(result.values.at(0)).bytes);
+}
+
+// Whether it is any step but PublishLoad. Such a step is short by design, and has no request ID of its own.
+inline bool is_intermediate_step(const Statement& statement) {
+  return !statement.step.empty() && statement.copy_data.empty();
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,305 @@
+"""A COPY that is larger than a command runs in steps, and stays all or nothing."""
+
+import contextlib
+import io
+import random
+import sqlite3
+import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.processes import get_peak_memory_bytes, has_sanitizer
+from support.protocol import Client, make_message, make_query, open_session_socket
+from support.sql import expect_sqlstate
+from support.waiting import wait_until
+
+LIMIT_MIB = 256  # A command then has at most 8 MiB.
+FILLER = "x" * 200
+ROW_COUNT = 50_000
+SMALL_FLAGS = ("--no-emulation", "--memory-limit", f"{LIMIT_MIB}MiB")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Three nodes, which must have freed all garbage and agree after the test."""
+    cluster = start_cluster("--layout", "1,1,1", *SMALL_FLAGS)
+    yield cluster
+    wait_for_cleanup(cluster)
+    check_files(cluster)
+
+
+@pytest.fixture
+def node(cluster):
+    """A follower, with the table `items`."""
+    master = cluster.wait_for_master()
+    master.query("CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER UNIQUE, filler TEXT);"
+                 "CREATE TABLE others (id INTEGER PRIMARY KEY)")
+    return next(member for member in cluster.nodes if member != master)
+
+
+def wait_for_cleanup(cluster):
+    # The gauge follows a change of the schema within a second.
+    for _ in range(2):
+        threading.Event().wait(0.6)
+        wait_until(lambda: cluster.wait_for_master().get_metric("quorate_pending_long_changes") == 0,
+                   "all loads have ended, and their garbage is freed")
+
+
+def check_files(cluster):
+    """SQLite finds a page that is in no tree, or in two, and an index that differs from its table."""
+    cluster.check_no_divergence()
+    for member in cluster.nodes:
+        cluster.control(f"stop {member.name}")
+    for member in cluster.nodes:
+        path = member.data_directory / "state/pages/database.sqlite"
+        with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as database:
+            database.execute("PRAGMA ignore_check_constraints = ON")
+            assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)], member.name
+
+
+def make_items(ids):
+    return [(number, number * 7919 % 10_000_019, FILLER) for number in ids]
+
+
+def format_rows(rows):
+    return "".join("\t".join("\\N" if value is None else str(value) for value in row) + "\n" for row in rows)
+
+
+def copy_rows(connection, table, rows, options=""):
+    """Returns the row count of the tag."""
+    with connection.cursor() as cursor:
+        with cursor.copy(f"COPY {table} FROM STDIN {options}") as copy:
+            stream = io.StringIO(format_rows(rows))
+            while block := stream.read(1 << 16):
+                copy.write(block)
+        return cursor.rowcount
+
+
+def load_rows(node, table, rows, options=""):
+    with node.connect() as connection:
+        return copy_rows(connection, table, rows, options)
+
+
+def count_rows(cluster, table="items"):
+    return cluster.query_replicas(f"SELECT count(*) FROM {table}")[0][0]
+
+
+def is_waiting(future):
+    with contextlib.suppress(TimeoutError):
+        future.result(timeout=0.5)
+    return not future.done()
+
+
+def test_load_of_several_times_the_memory(start_cluster):
+    cluster = start_cluster("--layout", "1", *SMALL_FLAGS)
+    node = cluster.nodes[0]
+    node.query("CREATE TABLE documents (id BIGINT PRIMARY KEY, body TEXT)")
+    with node.connect() as connection, connection.cursor().copy("COPY documents FROM STDIN") as copy:
+        for first_id in range(0, 600_000, 1000):
+            copy.write(format_rows((number, "y" * 1000) for number in range(first_id, first_id + 1000)))
+    assert node.query("SELECT count(*), sum(length(body)) FROM documents") == [(600_000, 600_000_000)]
+    process_id = cluster.get_process_id(node)
+    assert has_sanitizer(process_id) or get_peak_memory_bytes(process_id) >> 20 <= LIMIT_MIB
+
+
+@pytest.mark.parametrize("copy_format", ["csv", "binary"])
+def test_formats_in_one_message(cluster, node, copy_format):
+    rows = make_items(range(ROW_COUNT))
+    if copy_format == "csv":
+        data = "".join(f'{number},{code},"{filler}"\r\n' for number, code, filler in rows).encode()
+    else:
+        data = b"PGCOPY\n\xff\r\n\0" + bytes(8) + b"".join(
+            struct.pack("!hiiiii", 3, 4, number, 4, code, len(filler)) + filler.encode()
+            for number, code, filler in rows) + b"\xff\xff"
+    with open_session_socket(node.connection_string) as session_socket:
+        replies = Client(session_socket).send_packet(make_query(f"COPY items FROM STDIN (FORMAT {copy_format})")
+                                                     + make_message(b"d", data) + make_message(b"c", b""))
+    assert replies == [("C", f"COPY {ROW_COUNT}\0".encode()), ("Z", b"I")]
+    assert cluster.query_replicas("SELECT * FROM items ORDER BY id") == rows
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_loads_with_triggers_equal_their_model(cluster, node, seed):
+    """The trigger updates, deletes and overwrites rows with overflow pages, in trees that the load shares."""
+    generator = random.Random(seed)
+    node.query(f"""
+        CREATE TABLE totals (bucket INTEGER, hits INTEGER, note TEXT, PRIMARY KEY (bucket))
+            {"WITHOUT ROWID" if seed % 2 else ""};
+        CREATE INDEX totals_by_hits ON totals (hits);
+        INSERT INTO totals SELECT g, 0, repeat('a', g % 7 * 1500 + 1) FROM generate_series(0, 499) g;
+        INSERT INTO others SELECT g FROM generate_series(0, 99999) g;
+        CREATE TRIGGER count_item AFTER INSERT ON items WHEN NEW.id % 10 = 0 BEGIN
+          UPDATE totals SET hits = hits + 1 WHERE bucket = NEW.code % 500;
+          UPDATE totals SET note = replace(note, 'a', 'b') WHERE bucket = NEW.id % 490;
+          DELETE FROM others WHERE id BETWEEN NEW.id % 100000 AND NEW.id % 100000 + 30;
+        END""")
+    ids = generator.sample(range(1_000_000), 4 * ROW_COUNT)
+    committed_rows = []
+    for round_number in range(4):
+        rows = make_items(sorted(ids[round_number::4]) if generator.random() < 0.5 else ids[round_number::4])
+        if round_number == seed:
+            position = generator.randrange(ROW_COUNT // 2, ROW_COUNT)
+            with pytest.raises(psycopg.errors.UniqueViolation, match=f"line {position + 1}:"):
+                load_rows(node, "items", rows[:position] + rows[:1] + rows[position:])
+        else:
+            assert load_rows(node, "items", rows) == ROW_COUNT
+            committed_rows += rows
+        counted_rows = [row for row in committed_rows if row[0] % 10 == 0]
+        hits = [0] * 500
+        for _, code, _ in counted_rows:
+            hits[code % 500] += 1
+        changed_buckets = {number % 490 for number, _, _ in counted_rows}
+        deleted_ids = {number % 100_000 + offset for number, _, _ in counted_rows for offset in range(31)}
+        assert cluster.query_replicas("SELECT * FROM totals ORDER BY 1") == [
+            (bucket, hits[bucket], "ab"[bucket in changed_buckets] * (bucket % 7 * 1500 + 1))
+            for bucket in range(500)]
+        assert {number for number, in node.query("TABLE others")} == set(range(100_000)) - deleted_ids
+    assert cluster.query_replicas("SELECT * FROM items ORDER BY id") == sorted(committed_rows)
+
+
+@pytest.mark.parametrize("last_row, sqlstate", [
+    (("many", 1, ""), "22P02"), ((-1, 2), "22P04"), ((0, -1, ""), "23505"), ((-1, 2**40, ""), "22003")])
+def test_error_in_the_last_row_loads_nothing(cluster, node, last_row, sqlstate):
+    with pytest.raises(psycopg.Error, match=f"line {ROW_COUNT + 1}") as raised:
+        load_rows(node, "items", [*make_items(range(ROW_COUNT)), last_row])
+    assert raised.value.sqlstate == sqlstate
+    node.query("INSERT INTO items VALUES (1, 1, '')")
+    assert count_rows(cluster) == 1
+
+
+def test_others_see_the_old_table_and_its_writers_wait(cluster, node):
+    node.query("CREATE TABLE owners (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO owners VALUES (1), (2);"
+               "ALTER TABLE items ADD COLUMN owner_id INTEGER DEFAULT 1 REFERENCES owners;"
+               "INSERT INTO items VALUES (-1, -1, '', 2)")
+    with node.connect(autocommit=False) as loader, ThreadPoolExecutor(8) as executor:
+        copy_rows(loader, "items (id, code, filler)", make_items(range(ROW_COUNT)))
+        assert loader.execute("SELECT count(*) FROM items").fetchall() == [(ROW_COUNT + 1,)]
+        assert count_rows(cluster) == 1
+        node.query("INSERT INTO others VALUES (1); INSERT INTO owners VALUES (3); UPDATE owners SET name = 'a'")
+        node.query("CREATE INDEX ON others (id); DELETE FROM items WHERE id = -5")
+        with expect_sqlstate("57014"), node.connect(options="-c statement_timeout=200") as connection:
+            connection.execute("DELETE FROM items")
+        writes = {sqlstate: [executor.submit(node.query, statement) for statement in statements]
+                  for sqlstate, statements in {
+                      None: ["INSERT INTO items VALUES (-2, -2, '', 2)", "CREATE INDEX ON items (owner_id)",
+                             "REINDEX items"],
+                      "23505": ["INSERT INTO items VALUES (7, -7, '', 2)"],
+                      "23503": ["DELETE FROM owners WHERE id = 1", "UPDATE owners SET id = 9 WHERE id = 1"]}.items()}
+        assert all(is_waiting(write) for group in writes.values() for write in group)
+        loader.commit()
+        for sqlstate, group in writes.items():
+            for write in group:
+                with expect_sqlstate(sqlstate) if sqlstate else contextlib.nullcontext():
+                    write.result()
+    assert count_rows(cluster) == ROW_COUNT + 2
+
+
+def test_block_reloads_a_table_and_loads_its_child(cluster, node):
+    node.query("INSERT INTO items SELECT g, -g, '' FROM generate_series(1, 5000) g")
+    node.query("CREATE TABLE parts (id SERIAL, item_id INTEGER REFERENCES items, at TIMESTAMPTZ DEFAULT now(),"
+               "filler TEXT)")
+    with node.connect(autocommit=False) as connection:
+        connection.execute("INSERT INTO others VALUES (1); DELETE FROM items")
+        assert copy_rows(connection, "items", make_items(range(ROW_COUNT))) == ROW_COUNT
+        assert copy_rows(connection, "items", make_items(range(ROW_COUNT, 2 * ROW_COUNT))) == ROW_COUNT
+        copy_rows(connection, "parts (item_id, filler)", [(2 * number, FILLER) for number in range(ROW_COUNT)])
+        connection.execute("UPDATE items SET filler = '' WHERE id = 1; INSERT INTO parts (item_id) VALUES (1)")
+        assert count_rows(cluster) == 5000
+    assert cluster.query_replicas("SELECT count(*), min(code), min(filler) FROM items") == [(2 * ROW_COUNT, 0, "")]
+    assert cluster.query_replicas("SELECT count(DISTINCT id), count(DISTINCT at) FROM parts") == [(ROW_COUNT + 1, 1)]
+
+
+def test_rollback_undoes_a_load(cluster, node):
+    with node.connect(autocommit=False) as connection:
+        copy_rows(connection, "items", make_items(range(ROW_COUNT)))
+        connection.rollback()
+        connection.execute("INSERT INTO others VALUES (1); SAVEPOINT before_load")
+        copy_rows(connection, "items", make_items(range(ROW_COUNT)))
+        connection.execute("ROLLBACK TO before_load; INSERT INTO others VALUES (2)")
+    node.query("INSERT INTO items VALUES (1, 1, '')")
+    assert (count_rows(cluster), count_rows(cluster, "others")) == (1, 2)
+
+
+@pytest.mark.parametrize("key", ["id INTEGER PRIMARY KEY", "id TEXT PRIMARY KEY"])
+def test_row_may_refer_to_a_later_one(cluster, node, key):
+    column_type = key.split()[1]
+    node.query(f"CREATE TABLE tree ({key}, parent_id {column_type} REFERENCES tree, filler TEXT)"
+               + (" WITHOUT ROWID" if column_type == "TEXT" else ""))
+    rows = [(number, ROW_COUNT - 1 - number, FILLER) for number in range(ROW_COUNT)]
+    with expect_sqlstate("23503"):
+        load_rows(node, "tree", rows[:31_000] + rows[31_001:])
+    assert load_rows(node, "tree", rows) == ROW_COUNT == count_rows(cluster, "tree")
+
+
+@pytest.mark.parametrize("preparation, cause", [
+    ("BEGIN; INSERT INTO items VALUES (-1, -1, '')", "has already written"),
+    ("BEGIN; ALTER TABLE items DROP CONSTRAINT items_code_key", "has created or altered"),
+    ("CREATE PROCEDURE greet() AS $$ SELECT 1 $$; CREATE TRIGGER queue AFTER INSERT ON items WHEN NEW.id = 5"
+     " BEGIN SELECT enqueue('greet'); END", "changes jobs"),
+])
+def test_load_that_cannot_run_in_steps_is_one_command(cluster, node, preparation, cause):
+    with node.connect() as connection:
+        connection.execute(preparation)
+        assert copy_rows(connection, "items", make_items(range(20_000))) == 20_000
+        connection.rollback()
+        if preparation.startswith("BEGIN"):
+            connection.execute(preparation)
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match=cause):
+            copy_rows(connection, "items", make_items(range(20_000, 20_000 + ROW_COUNT)))
+        connection.rollback()
+
+
+def test_retry_with_a_request_id_loads_nothing(cluster, node):
+    rows = make_items(range(ROW_COUNT))
+    for member in cluster.nodes:
+        assert load_rows(member, "items", rows, "(request_id 'first')") == ROW_COUNT
+    with expect_sqlstate("22023"):
+        load_rows(node, "items", rows[1:], "(request_id 'first')")
+    for _ in range(2):
+        with expect_sqlstate("23505"):
+            load_rows(node, "items", rows, "(request_id 'second')")
+        node.query("DELETE FROM items WHERE id < 10")
+    assert count_rows(cluster) == ROW_COUNT - 10
+
+
+def test_user_without_the_privilege_locks_nothing(cluster, node):
+    node.query("CREATE USER guest PASSWORD 'guest-password' ROLE read_only")
+    with expect_sqlstate("42501"), node.connect(user="guest", password="guest-password") as connection:
+        copy_rows(connection, "items", make_items(range(ROW_COUNT)))
+
+
+def test_concurrent_loads_of_one_table_take_turns(cluster, node):
+    with ThreadPoolExecutor() as executor:
+        loads = [executor.submit(load_rows, member, "items", make_items(range(index, 3 * ROW_COUNT, 3)))
+                 for index, member in enumerate(cluster.nodes)]
+        assert [load.result() for load in loads] == [ROW_COUNT] * 3
+    assert count_rows(cluster) == 3 * ROW_COUNT
+
+
+@pytest.mark.parametrize("fault", ["kill_master", "kill_origin", "cancel", "disconnect"])
+def test_fault_in_the_middle_leaves_all_rows_or_none(cluster, node, fault):
+    """The trigger only makes the load slow."""
+    node.query("CREATE TRIGGER delay BEFORE INSERT ON items BEGIN"
+               " SELECT count(*) FROM generate_series(1, 400 + NEW.id % 2); END")
+    master = cluster.wait_for_master()
+    start_index = master.get_status()["commit_index"]
+    connection = node.connect()
+    with ThreadPoolExecutor() as executor, contextlib.closing(connection):
+        load = executor.submit(copy_rows, connection, "items", make_items(range(ROW_COUNT)))
+        wait_until(lambda: master.get_status()["commit_index"] > start_index + 30, "some steps have committed")
+        assert not load.done()
+        if fault == "cancel":
+            connection.cancel()
+        elif fault == "disconnect":
+            master.query("SELECT pg_terminate_backend(%s)", connection.info.backend_pid)
+        else:
+            cluster.control(f"kill {(master if fault == 'kill_master' else node).name}")
+        with contextlib.nullcontext() if fault == "kill_master" else pytest.raises(psycopg.Error):
+            assert load.result() == ROW_COUNT
+    if fault.startswith("kill"):
+        cluster.control(f"start {(master if fault == 'kill_master' else node).name}")
+    cluster.wait_for_master().query("INSERT INTO items VALUES (-1, -1, '')")
+    assert count_rows(cluster) == 1 + (ROW_COUNT if fault == "kill_master" else 0)
