@@ -68,7 +68,7 @@ constexpr int kMaxNumericDigits = 15;                    // Of a stored NUMERIC 
 constexpr int kMaxComputedDigits = 2000;                 // Of any other NUMERIC, on each side of the point.
 
 // Storage.
-// How long a read or an open transaction may delay a checkpoint before it is cancelled with 40001.
+// How long a copy of the state may delay a checkpoint before it is cancelled.
 constexpr Duration kMaxCheckpointWait = std::chrono::seconds(10);
 
 // Replication.

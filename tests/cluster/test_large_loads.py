@@ -115,8 +115,9 @@ def test_formats_in_one_message(cluster, node, copy_format):
             struct.pack("!hiiiii", 3, 4, number, 4, code, len(filler)) + filler.encode()
             for number, code, filler in rows) + b"\xff\xff"
     with open_session_socket(node.connection_string) as session_socket:
-        replies = Client(session_socket).send_packet(make_query(f"COPY items FROM STDIN (FORMAT {copy_format})")
-                                                     + make_message(b"d", data) + make_message(b"c", b""))
+        query = make_query(f"COPY items FROM STDIN (FORMAT {copy_format})")
+        packet = query + make_message(b"d", data) + make_message(b"c", b"")
+        replies = Client(session_socket).send_packet(packet)
     assert replies == [("C", f"COPY {ROW_COUNT}\0".encode()), ("Z", b"I")]
     assert cluster.query_replicas("SELECT * FROM items ORDER BY id") == rows
 
@@ -178,8 +179,8 @@ def test_others_see_the_old_table_and_its_writers_wait(cluster, node):
         copy_rows(loader, "items (id, code, filler)", make_items(range(ROW_COUNT)))
         assert loader.execute("SELECT count(*) FROM items").fetchall() == [(ROW_COUNT + 1,)]
         assert count_rows(cluster) == 1
-        node.query("INSERT INTO others VALUES (1); INSERT INTO owners VALUES (3); UPDATE owners SET name = 'a'")
-        node.query("CREATE INDEX ON others (id); DELETE FROM items WHERE id = -5")
+        node.query("INSERT INTO others VALUES (1); INSERT INTO owners VALUES (3)")
+        node.query("UPDATE owners SET name = 'a'; CREATE INDEX ON others (id); DELETE FROM items WHERE id = -5")
         with expect_sqlstate("57014"), node.connect(options="-c statement_timeout=200") as connection:
             connection.execute("DELETE FROM items")
         writes = {sqlstate: [executor.submit(node.query, statement) for statement in statements]
@@ -187,7 +188,8 @@ def test_others_see_the_old_table_and_its_writers_wait(cluster, node):
                       None: ["INSERT INTO items VALUES (-2, -2, '', 2)", "CREATE INDEX ON items (owner_id)",
                              "REINDEX items"],
                       "23505": ["INSERT INTO items VALUES (7, -7, '', 2)"],
-                      "23503": ["DELETE FROM owners WHERE id = 1", "UPDATE owners SET id = 9 WHERE id = 1"]}.items()}
+                      "23503": ["DELETE FROM owners WHERE id = 1", "UPDATE owners SET id = 9 WHERE id = 1"],
+                  }.items()}
         assert all(is_waiting(write) for group in writes.values() for write in group)
         loader.commit()
         for sqlstate, group in writes.items():
@@ -205,11 +207,15 @@ def test_block_reloads_a_table_and_loads_its_child(cluster, node):
         connection.execute("INSERT INTO others VALUES (1); DELETE FROM items")
         assert copy_rows(connection, "items", make_items(range(ROW_COUNT))) == ROW_COUNT
         assert copy_rows(connection, "items", make_items(range(ROW_COUNT, 2 * ROW_COUNT))) == ROW_COUNT
-        copy_rows(connection, "parts (item_id, filler)", [(2 * number, FILLER) for number in range(ROW_COUNT)])
-        connection.execute("UPDATE items SET filler = '' WHERE id = 1; INSERT INTO parts (item_id) VALUES (1)")
+        parts = [(2 * number, FILLER) for number in range(ROW_COUNT)]
+        copy_rows(connection, "parts (item_id, filler)", parts)
+        connection.execute("UPDATE items SET filler = '' WHERE id = 1")
+        connection.execute("INSERT INTO parts (item_id) VALUES (1)")
         assert count_rows(cluster) == 5000
-    assert cluster.query_replicas("SELECT count(*), min(code), min(filler) FROM items") == [(2 * ROW_COUNT, 0, "")]
-    assert cluster.query_replicas("SELECT count(DISTINCT id), count(DISTINCT at) FROM parts") == [(ROW_COUNT + 1, 1)]
+    assert cluster.query_replicas("SELECT count(*), min(code), min(filler) FROM items") == [
+        (2 * ROW_COUNT, 0, "")]
+    assert cluster.query_replicas("SELECT count(DISTINCT id), count(DISTINCT at) FROM parts") == [
+        (ROW_COUNT + 1, 1)]
 
 
 def test_rollback_undoes_a_load(cluster, node):
