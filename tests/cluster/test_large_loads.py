@@ -180,7 +180,8 @@ def test_others_see_the_old_table_and_its_writers_wait(cluster, node):
         assert loader.execute("SELECT count(*) FROM items").fetchall() == [(ROW_COUNT + 1,)]
         assert count_rows(cluster) == 1
         node.query("INSERT INTO others VALUES (1); INSERT INTO owners VALUES (3)")
-        node.query("UPDATE owners SET name = 'a'; CREATE INDEX ON others (id); DELETE FROM items WHERE id = -5")
+        node.query("UPDATE owners SET name = 'a'")
+        node.query("CREATE INDEX ON others (id); DELETE FROM items WHERE id = -5")
         with expect_sqlstate("57014"), node.connect(options="-c statement_timeout=200") as connection:
             connection.execute("DELETE FROM items")
         writes = {sqlstate: [executor.submit(node.query, statement) for statement in statements]
@@ -201,8 +202,8 @@ def test_others_see_the_old_table_and_its_writers_wait(cluster, node):
 
 def test_block_reloads_a_table_and_loads_its_child(cluster, node):
     node.query("INSERT INTO items SELECT g, -g, '' FROM generate_series(1, 5000) g")
-    node.query("CREATE TABLE parts (id SERIAL, item_id INTEGER REFERENCES items, at TIMESTAMPTZ DEFAULT now(),"
-               "filler TEXT)")
+    node.query("CREATE TABLE parts (id SERIAL, item_id INTEGER REFERENCES items,"
+               "at TIMESTAMPTZ DEFAULT now(), filler TEXT)")
     with node.connect(autocommit=False) as connection:
         connection.execute("INSERT INTO others VALUES (1); DELETE FROM items")
         assert copy_rows(connection, "items", make_items(range(ROW_COUNT))) == ROW_COUNT
@@ -295,7 +296,7 @@ def test_fault_in_the_middle_leaves_all_rows_or_none(cluster, node, fault):
     connection = node.connect()
     with ThreadPoolExecutor() as executor, contextlib.closing(connection):
         load = executor.submit(copy_rows, connection, "items", make_items(range(ROW_COUNT)))
-        wait_until(lambda: master.get_status()["commit_index"] > start_index + 30, "some steps have committed")
+        wait_until(lambda: master.get_status()["commit_index"] > start_index + 30, "steps have committed")
         assert not load.done()
         if fault == "cancel":
             connection.cancel()

@@ -42,9 +42,13 @@ void LoadLocks::check_change(const std::string& table, TableLockMode mode) {
   for (const auto& [id, definition] : list_loads()) {
     for (const TableLock& lock : definition.locks) {
       if (lock.mode < mode || !equals_ignoring_case(lock.table, table)) continue;
-      // The forks share no page with that table.
-      const bool is_replaced = definition.starts_empty && lock.table == definition.table;
-      if (!is_replaced || std::ranges::count(list_published_ids(), id) == 0) throw_conflict(lock.table);
+      // The transaction may empty a table that it replaces: the forks share no page with it.
+      const std::vector<LoadId> published_ids = list_published_ids();
+      const bool is_replaced = std::ranges::any_of(published_ids, [&](LoadId published_id) {
+        const Load* load = find_load(published_id);
+        return load != nullptr && load->definition.starts_empty && load->definition.table == lock.table;
+      });
+      if (!is_replaced || std::ranges::count(published_ids, id) == 0) throw_conflict(lock.table);
     }
   }
 }

@@ -59,8 +59,10 @@ std::string find_obstacle(TransactionContext& context, LoadDefinition& definitio
   for (const auto& [table, mode] : definition.locks) {
     if (mode == kFork && std::ranges::any_of(context.schema.list_table_objects(table), calls_job_or_sequence_function))
       return fmt::format("the table \"{}\" has a trigger or a default that calls setval or changes jobs", table);
-    if (std::ranges::none_of(context.block_written_tables,
-                             [&](const std::string& name) { return equals_ignoring_case(name, table); }))
+    const auto written = std::ranges::find_if(
+        context.block_written_tables, [&](const auto& entry) { return equals_ignoring_case(entry.first, table); });
+    // The load reads a reloaded table in the earlier load's forks.
+    if (written == context.block_written_tables.end() || (written->second == BlockWrite::kReloaded && mode != kFork))
       continue;
     if (table != definition.table ||
         !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty())

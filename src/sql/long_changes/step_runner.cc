@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
+#include "dialect/syntax/ascii.h"
 #include "sql/long_changes/load_plan.h"
 #include "sql/long_changes/load_store.h"
 #include "sql/privilege_check.h"
@@ -125,6 +126,9 @@ class StepRunner {
         }
       });
     });
+    for (auto& [table, write] : context_.block_written_tables) {
+      if (definition.starts_empty && equals_ignoring_case(table, definition.table)) write = BlockWrite::kReloaded;
+    }
     return {.tag = format_command_tag("COPY", step.row_count)};
   }
 
