@@ -5,6 +5,7 @@
 #include "backup/progress.h"
 #include "dialect/syntax/statement.h"
 #include "execution/replica.h"
+#include "sql/long_changes/load_store.h"
 #include "sql/schema/schema_cache.h"
 #include "sqlite/dialect_binding.h"
 #include "sqlite/sqlite_value.h"
@@ -181,17 +182,24 @@ void SqliteDatabase::copy_autoincrement_counters(const SqliteDatabase& source) c
 std::optional<std::string> SqliteDatabase::find_damage(bool checks_indexes) const {
   run_query("PRAGMA ignore_check_constraints = ON");  // They may call functions that only a node has.
   // The whole database first. If an expression fails there, each table alone.
-  std::vector<std::string> arguments{std::to_string(std::numeric_limits<int>::max())};
+  const std::string whole_database = std::to_string(std::numeric_limits<int>::max());
+  std::vector<std::string> arguments{whole_database};
+  bool has_pages_outside_trees = false;
   for (const SchemaEntry& entry : list_schema()) {
-    if (entry.type == "table") arguments.push_back(quote_literal(entry.name));
+    if (entry.type != "table") continue;
+    arguments.push_back(quote_literal(entry.name));
+    if (entry.name == sql::kLoadTable || entry.name == sql::kGarbageTable)
+      has_pages_outside_trees |= !run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", entry.name)).empty();
   }
+  // Only the check of the whole database reports such pages.
+  if (has_pages_outside_trees) arguments.erase(arguments.begin());
   for (const std::string& argument : arguments) {
     try {
       std::optional<std::string> damage = run_integrity_check(*this, checks_indexes, argument);
-      if (damage || argument == arguments.front()) return damage;
+      if (damage || argument == whole_database) return damage;
     } catch (const SqliteError& error) {
       if (!error.is_statement_error()) throw;
-      if (checks_indexes && argument != arguments.front())
+      if (checks_indexes && argument != whole_database)
         report_step("warning: the indexes of table {} were not checked: {}", argument, error.what());
     }
   }

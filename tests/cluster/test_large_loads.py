@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.deployment import Deployment, run_quorate
 from support.processes import get_peak_memory_bytes, has_sanitizer
 from support.protocol import Client, make_message, make_query, open_session_socket
 from support.sql import expect_sqlstate
@@ -270,6 +271,21 @@ def test_retry_with_a_request_id_loads_nothing(cluster, node):
             load_rows(node, "items", rows, "(request_id 'second')")
         node.query("DELETE FROM items WHERE id < 10")
     assert count_rows(cluster) == ROW_COUNT - 10
+
+
+def test_backup_during_a_load_has_none_of_its_rows(tmp_path):
+    with Deployment(tmp_path / "source") as source:
+        source.start_nodes()
+        source.nodes[0].query("CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER UNIQUE, filler TEXT)")
+        with source.nodes[0].connect(autocommit=False) as connection:
+            copy_rows(connection, "items", make_items(range(ROW_COUNT)))
+            source.run_command("backup", "--output", tmp_path / "backup")
+            source.run_command("verify")
+    run_quorate("export", "--input", tmp_path / "backup", "--output", tmp_path / "export.sqlite")
+    with Deployment(tmp_path / "restored") as restored:
+        node = restored.start_from_backup(tmp_path / "backup")
+        node.query("INSERT INTO items VALUES (1, 1, '')")
+        assert node.query("SELECT count(*) FROM items") == [(1,)]
 
 
 def test_user_without_the_privilege_locks_nothing(cluster, node):

@@ -1,4 +1,4 @@
-"""The README's known issue of a hot row. The test states the right behavior, and usually fails."""
+"""The README's known issues of waits. Each test states the right behavior, and usually fails."""
 
 import contextlib
 import threading
@@ -35,3 +35,16 @@ def test_far_block_commits_beside_single_increments(start_cluster):
             assert any(try_increment(far_client) for _ in range(10))
         finally:
             is_stopping.set()
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(reason="known issue")
+def test_lock_timeout_ends_the_wait_for_a_large_copy(start_cluster):
+    node = start_cluster("--layout", "1").nodes[0]
+    node.query("CREATE TABLE lines (line TEXT)")
+    with node.connect(autocommit=False) as loader:
+        with loader.cursor().copy("COPY lines FROM STDIN") as copy:
+            copy.write(("x" * 1023 + "\n") * 10_000)
+        with node.connect(options="-c lock_timeout=100 -c statement_timeout=2000") as writer:
+            with pytest.raises(psycopg.errors.LockNotAvailable):
+                writer.execute("INSERT INTO lines VALUES ('')")

@@ -10,9 +10,6 @@
 namespace quorate::sql {
 namespace {
 
-// Each row is a set of pages that no tree uses, and that are not free yet.
-constexpr const char* kGarbageTable = "quorate_internal_garbage";
-
 // A chunk's row takes at most 16 KiB, and a few bytes if its pages are consecutive.
 constexpr storage::PageNumber kChunkPageCount = 8192;
 constexpr int kMaxFreedRowCount = 64;

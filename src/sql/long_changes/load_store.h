@@ -8,6 +8,9 @@
 
 namespace quorate::sql {
 
+// Each row is a set of pages that no tree uses, and that are not free yet.
+inline constexpr const char* kGarbageTable = "quorate_internal_garbage";
+
 struct LoadState {
   std::vector<LoadId> earlier_ids;  // See BeginLoad.
   std::vector<std::string> tree_names;
