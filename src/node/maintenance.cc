@@ -48,8 +48,8 @@ void Maintenance::poll(TimePoint now, bool is_master) {
   database_.begin_local({.is_linearizable = false}, [this](LocalTransactionOrError opened) {
     try {
       if (const auto* error = std::get_if<Error>(&opened)) throw SqlException(*error);
-      handle_pending_changes(sql::decode_step_result<sql::PendingChanges>(
-          std::get<0>(opened)->read(std::string(sql::kAdminUser), sql::make_step_statement(sql::ListPendingChanges()))));
+      handle_pending_changes(sql::decode_step_result<sql::PendingChanges>(std::get<0>(opened)->read(
+          std::string(sql::kAdminUser), sql::make_step_statement(sql::ListPendingChanges()))));
     } catch (const SqlException&) {
       finish_inspection(kInspectionInterval);
     }
@@ -72,8 +72,9 @@ void Maintenance::renew_loads(TimePoint now) {
 }
 
 void Maintenance::handle_pending_changes(const sql::PendingChanges& changes) {
-  static auto& gauge = metrics::get_gauge(
-      "quorate_pending_long_changes", "On the master: loads in progress, and 1 more while their old pages are freed");
+  static auto& gauge =
+      metrics::get_gauge("quorate_pending_long_changes",
+                         "On the master: loads in progress, and 1 more while their old pages are freed");
   gauge.Set(static_cast<double>(changes.loads.size() + (changes.has_garbage ? 1 : 0)));
   const TimePoint now = Clock::now();
   const std::map<sql::LoadId, ObservedLoad> earlier_loads = std::exchange(observed_loads_, {});
@@ -86,7 +87,8 @@ void Maintenance::handle_pending_changes(const sql::PendingChanges& changes) {
     spdlog::warn("undoing the COPY of load {}, which its node has not renewed", id);
     submit_step(sql::AbortLoad{id}, Priority::kHigh);
   }
-  if (!changes.has_garbage) return finish_inspection(changes.loads.empty() ? Duration::max() : kInspectionInterval);
+  if (!changes.has_garbage)
+    return finish_inspection(changes.loads.empty() ? Duration::max() : kInspectionInterval);
   submit_step(sql::FreeGarbage(), Priority::kLow, [this](const WriteOutcome& outcome) {
     finish_inspection(outcome.result.error ? kInspectionInterval : Duration());
   });

@@ -9,7 +9,8 @@
 namespace quorate::node {
 
 // Submits the steps of long changes that no client waits for. Every node renews the loads of its clients. The
-// master undoes those that are not renewed, and frees garbage. These times affect no promise: a late step fails.
+// master undoes those that are not renewed, and frees garbage. These times affect no promise: a late step
+// fails.
 class Maintenance {
  public:
   // `database` must call no callback after the destructor has begun.

@@ -275,7 +275,8 @@ TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, 
   end_follower_wait(run, now);
   // See sql::LoadLocks. The wait is no sign of overload, so it does not count as time in the queue.
   if (error.sqlstate == sql::kLockNotAvailable) {
-    run.task.received_at = now + std::clamp((now - run.started_at) * kJobDeferralFactor, kMinLoadWait, kMaxLoadWait);
+    run.task.received_at =
+        now + std::clamp((now - run.started_at) * kJobDeferralFactor, kMinLoadWait, kMaxLoadWait);
     return defer_task(run, std::min(run.task.received_at, run.task.deadline));
   }
   // Jobs that each fit a memory pool, but not together, would otherwise fail each other for ever.

@@ -55,9 +55,9 @@ class MessageStream {
 
   std::string buffer_;
   size_t offset_ = 0;
-  std::string appended_bytes_;  // Separate, so that append does not move `buffer_`.
+  std::string appended_bytes_;       // Separate, so that append does not move `buffer_`.
   size_t remaining_copy_bytes_ = 0;  // Of a message that is read in parts.
-  size_t discard_count_ = 0;    // Bytes of an oversized body that are still to be skipped.
+  size_t discard_count_ = 0;         // Bytes of an oversized body that are still to be skipped.
 };
 
 }  // namespace quorate::pgwire

@@ -66,7 +66,8 @@ CopyInput::Rows CopyInput::read_rows(size_t max_count) {
   Rows rows;
   size_t line_number = 0;
   try {
-    for (std::vector<sql::Value> row; rows.count < max_count && rows.bytes.size() < kMaxStepBytes; ++rows.count) {
+    for (std::vector<sql::Value> row; rows.count < max_count && rows.bytes.size() < kMaxStepBytes;
+         ++rows.count) {
       rows.is_last = !reader_->read_row(row);
       if (rows.is_last) break;
       const size_t previous_number = std::exchange(line_number, reader_->get_line_number());

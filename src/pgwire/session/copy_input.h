@@ -6,8 +6,8 @@
 
 namespace quorate::pgwire {
 
-// The data of one COPY FROM: in memory while it is small, and then in a temporary file. Not thread-safe. Errors
-// are SqlException.
+// The data of one COPY FROM: in memory while it is small, and then in a temporary file. Not thread-safe.
+// Errors are SqlException.
 class CopyInput {
  public:
   void append(std::string_view bytes) { buffer_.append(bytes); }
@@ -28,7 +28,8 @@ class CopyInput {
 
   // Depends only on the data.
   std::string get_digest() const { return encode(hasher_.get_digest()); }
-  void start_reading(const sql::CopyOptions& options, std::vector<sql::Column> columns, std::string time_zone);
+  void start_reading(const sql::CopyOptions& options, std::vector<sql::Column> columns,
+                     std::string time_zone);
 
   struct Rows {
     std::string bytes;  // For sql::LoadRows.

@@ -280,7 +280,8 @@ Task<> PortalRunner::receive_copy_data(const PreparedStatement& statement, std::
     if (message.type == MessageType::kCopyDone) {
       // Up to version 17, psql sends its own terminator, which in CSV could be a value.
       const bool is_binary = std::get<sql::CopyDetails>(statement.parsed.details).options.is_binary.value;
-      if (!is_binary && context_.settings.find("application_name")->second == "psql") input->remove_terminator();
+      if (!is_binary && context_.settings.find("application_name")->second == "psql")
+        input->remove_terminator();
       co_return;
     }
     if (message.type == MessageType::kCopyData) {

@@ -30,7 +30,7 @@ class PortalRunner {
   // Returns the statement to defer for `copy`.
   Task<sql::Statement> run_copy_input(const PreparedStatement& prepared, sql::Statement copy);
   Task<> receive_copy_data(const PreparedStatement& statement, std::shared_ptr<CopyInput> input,
- const node::Interrupt& interrupt);
+                           const node::Interrupt& interrupt);
   // Returns the statement index for the portal's slot, if the result depends on a commit.
   std::optional<size_t> run_session_statement(Portal& portal);
   Task<> declare_cursor(Portal& portal);

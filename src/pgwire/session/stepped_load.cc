@@ -53,8 +53,8 @@ Task<> SteppedLoad::load_rows(HeldLoad& load, std::shared_ptr<CopyInput> input, 
 
 void SteppedLoad::add_step(const sql::Step& step, size_t row_count) {
   const auto duration = std::chrono::duration_cast<Duration>(row_duration_ * static_cast<double>(row_count));
-  submit_step(window_.emplace_back(
-      std::make_shared<SentStep>(SentStep{encode(step), row_count, duration == Duration() ? kStepDuration : duration})));
+  submit_step(window_.emplace_back(std::make_shared<SentStep>(
+      SentStep{encode(step), row_count, duration == Duration() ? kStepDuration : duration})));
 }
 
 void SteppedLoad::submit_step(const std::shared_ptr<SentStep>& step) {

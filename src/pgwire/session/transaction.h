@@ -45,8 +45,8 @@ class Transaction {
   // Returns the statement's index, for its slot in the open reply.
   size_t defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed);
 
-  // Returns the statement to defer for a COPY FROM whose complete `input` is large: one that publishes its load,
-  // or else `copy` with the data. There must be no deferred work.
+  // Returns the statement to defer for a COPY FROM whose complete `input` is large: one that publishes its
+  // load, or else `copy` with the data. There must be no deferred work.
   Task<sql::Statement> prepare_large_copy(sql::Statement copy, const sql::ParsedStatement& parsed,
                                           std::shared_ptr<CopyInput> input, node::Interrupt interrupt);
 
@@ -180,7 +180,8 @@ class Transaction {
   Task<sql::LoadPlan> plan_load(sql::Statement copy);
   HeldLoad* find_extensible_load(const sql::LoadDefinition& definition);
   Task<sql::PublishLoad> run_load(const sql::Statement& copy, const sql::ParsedStatement& parsed,
-                                  std::shared_ptr<CopyInput> input, sql::LoadPlan plan, node::Interrupt interrupt);
+                                  std::shared_ptr<CopyInput> input, sql::LoadPlan plan,
+                                  node::Interrupt interrupt);
   Task<> advance_snapshot(Index index);
 
   // In transaction_locks.cc.

@@ -15,8 +15,9 @@ sql::LoadId generate_load_id() {
 
 Error make_obstacle_error(std::string_view obstacle) {
   return {.sqlstate = sqlstate::kProgramLimitExceeded,
-          .message = fmt::format("the COPY exceeds the limit of {} bytes for a command, and cannot run in steps: {}",
-                                 get_memory_shares().max_command_bytes, obstacle),
+          .message =
+              fmt::format("the COPY exceeds the limit of {} bytes for a command, and cannot run in steps: {}",
+                          get_memory_shares().max_command_bytes, obstacle),
           .hint = "Remove that cause, or split the data."};
 }
 
@@ -39,8 +40,10 @@ Task<sql::LoadPlan> Transaction::plan_load(sql::Statement copy) {
                   node::LocalTransaction& transaction) {
     return sql::decode_step_result<sql::LoadPlan>(transaction.read(user, statement));
   };
-  if (!state_.local) co_return co_await context_.client.run_once(context_.make_snapshot_request(), std::move(plan));
-  sql::LoadPlan result = co_await context_.client.run_local(state_.local, make_snapshot_request(), std::move(plan));
+  if (!state_.local)
+    co_return co_await context_.client.run_once(context_.make_snapshot_request(), std::move(plan));
+  sql::LoadPlan result =
+      co_await context_.client.run_local(state_.local, make_snapshot_request(), std::move(plan));
   if (state_.has_unrecorded_read || state_.sequence_update_count != 0)
     result.obstacle = "its transaction has called setval, or has read while it was read-only";
   co_return result;
@@ -51,7 +54,9 @@ HeldLoad* Transaction::find_extensible_load(const sql::LoadDefinition& definitio
   if (state_.loads.empty() || state_.executed.empty() || state_.executed.back().step.empty()) return nullptr;
   HeldLoad& load = state_.loads.back();
   const sql::Step step = decode<sql::Step>(state_.executed.back().step);
-  return std::get<sql::PublishLoad>(step).id == load.id && is_same_load(load.definition, definition) ? &load : nullptr;
+  return std::get<sql::PublishLoad>(step).id == load.id && is_same_load(load.definition, definition)
+             ? &load
+             : nullptr;
 }
 
 // Repeats the block's statements on a snapshot that has the load.
@@ -71,8 +76,8 @@ Task<sql::PublishLoad> Transaction::run_load(const sql::Statement& copy, const s
                                              std::shared_ptr<CopyInput> input, sql::LoadPlan plan,
                                              node::Interrupt interrupt) {
   Priority priority = context_.settings.get_values().priority;
-  if (const auto* text = parsed.priority ? std::get_if<std::string>(&parsed.priority->get_value(copy.parameters))
-                                         : nullptr)
+  if (const auto* text =
+          parsed.priority ? std::get_if<std::string>(&parsed.priority->get_value(copy.parameters)) : nullptr)
     priority = parse_priority(*text);
   SteppedLoad steps(context_, copy, priority, std::move(interrupt));
   HeldLoad* const extended_load = find_extensible_load(plan.definition);
@@ -82,13 +87,15 @@ Task<sql::PublishLoad> Transaction::run_load(const sql::Statement& copy, const s
     for (const HeldLoad& earlier : state_.loads) {
       if (std::ranges::count(plan.unpublished_load_ids, earlier.id) == 0) earlier_ids.push_back(earlier.id);
       if (has_conflict(earlier.definition, plan.definition))
-        throw SqlException(sqlstate::kFeatureNotSupported, "an earlier large COPY of its transaction uses its table");
+        throw SqlException(sqlstate::kFeatureNotSupported,
+                           "an earlier large COPY of its transaction uses its table");
     }
     load.token = context_.resources.database.hold_load(load.id);
     co_await steps.begin_load(load, std::move(earlier_ids));
   }
   const uint64_t earlier_row_count = load.row_count;
-  input->start_reading(std::get<sql::CopyDetails>(parsed.details).options, std::move(plan.columns), copy.time_zone);
+  input->start_reading(std::get<sql::CopyDetails>(parsed.details).options, std::move(plan.columns),
+                       copy.time_zone);
   co_await steps.load_rows(load, input, state_.block_time_us.value_or(get_wall_time_us()));
 
   if (extended_load != nullptr) {
@@ -125,7 +132,8 @@ Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const 
     const Error& error = exception.get_error();
     if (error.sqlstate == sqlstate::kFeatureNotSupported) {
       if (!fits_command) throw SqlException(make_obstacle_error(error.message));
-    } else if (parsed.request_id && (error.sqlstate == sqlstate::kRequestIdReused || sql::is_final_error(error))) {
+    } else if (parsed.request_id &&
+               (error.sqlstate == sqlstate::kRequestIdReused || sql::is_final_error(error))) {
       publication = {.failure = error};  // The master records it, or returns the first attempt's result.
     } else {
       throw;

@@ -45,7 +45,8 @@ std::optional<uint64_t> DirectStatement::try_run_repeatedly(ParameterSource read
   uint64_t change_count = 0;
   try {
     while (const std::vector<Value>* parameters = read_parameters()) {
-      change_count += Interpreter(context_, *program, pages).run_program(*parameters, [](auto) {}).change_count;
+      change_count +=
+          Interpreter(context_, *program, pages).run_program(*parameters, [](auto) {}).change_count;
       if (context_.rows.has_violation()) fall_back("error");
       connection.get_call_journal().clear();
       pages.release_views();

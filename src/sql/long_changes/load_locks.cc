@@ -12,8 +12,8 @@ namespace quorate::sql {
 bool has_internal_table(Connection& connection, const char* name) {
   // The query makes SQLite load its schema, and throws if that fails.
   connection.run_query("SELECT 1 FROM sqlite_schema LIMIT 0");
-  return sqlite3_table_column_metadata(connection.get_handle(), "main", name, nullptr, nullptr, nullptr, nullptr,
-                                       nullptr, nullptr) == SQLITE_OK;
+  return sqlite3_table_column_metadata(connection.get_handle(), "main", name, nullptr, nullptr, nullptr,
+                                       nullptr, nullptr, nullptr) == SQLITE_OK;
 }
 
 const std::vector<LoadLocks::Load>& LoadLocks::list_loads() {

@@ -20,7 +20,8 @@ bool is_primary_key(SchemaCache& schema, const std::string& table, const std::ve
          });
 }
 
-std::vector<TableLock> list_locks(SchemaCache& schema, const std::string& target, const PreparedStatement& insert) {
+std::vector<TableLock> list_locks(SchemaCache& schema, const std::string& target,
+                                  const PreparedStatement& insert) {
   std::map<std::string, TableLockMode> modes;
   const auto add_lock = [&](const std::string& table, TableLockMode mode) {
     TableLockMode& strongest = modes.try_emplace(to_lower(table), mode).first->second;
@@ -57,15 +58,20 @@ std::string find_obstacle(TransactionContext& context, LoadDefinition& definitio
   if (traits.has_self_reference && (traits.has_trigger || traits.may_replace_rows))
     return "its table has both a foreign key to itself and a trigger or a REPLACE clause";
   for (const auto& [table, mode] : definition.locks) {
-    if (mode == kFork && std::ranges::any_of(context.schema.list_table_objects(table), calls_job_or_sequence_function))
-      return fmt::format("the table \"{}\" has a trigger or a default that calls setval or changes jobs", table);
-    const auto written = std::ranges::find_if(
-        context.block_written_tables, [&](const auto& entry) { return equals_ignoring_case(entry.first, table); });
+    if (mode == kFork &&
+        std::ranges::any_of(context.schema.list_table_objects(table), calls_job_or_sequence_function))
+      return fmt::format("the table \"{}\" has a trigger or a default that calls setval or changes jobs",
+                         table);
+    const auto written = std::ranges::find_if(context.block_written_tables, [&](const auto& entry) {
+      return equals_ignoring_case(entry.first, table);
+    });
     // The load reads a reloaded table in the earlier load's forks.
-    if (written == context.block_written_tables.end() || (written->second == BlockWrite::kReloaded && mode != kFork))
+    if (written == context.block_written_tables.end() ||
+        (written->second == BlockWrite::kReloaded && mode != kFork))
       continue;
     if (table != definition.table ||
-        !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty())
+        !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table)))
+             .empty())
       return fmt::format("its transaction has already written the table \"{}\"", table);
     definition.starts_empty = true;
   }

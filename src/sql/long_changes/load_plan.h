@@ -11,8 +11,8 @@ LoadPlan plan_load(TransactionContext& context, const std::string& table, const 
 // See LoadDefinition::schema_digest.
 Digest hash_locked_definitions(TransactionContext& context, std::span<const TableLock> locks);
 
-// Runs `change_schema`, a statement with that `verb`. Throws as LoadLocks does if it has changed a table that a
-// load has locked. The caller must then roll the transaction back.
+// Runs `change_schema`, a statement with that `verb`. Throws as LoadLocks does if it has changed a table that
+// a load has locked. The caller must then roll the transaction back.
 void guard_locked_definitions(TransactionContext& context, std::string_view verb,
                               absl::FunctionRef<void()> change_schema);
 

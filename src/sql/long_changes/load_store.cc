@@ -28,7 +28,8 @@ void LoadStore::create_load(const LoadDefinition& definition, const LoadState& s
     connection.run_query(
         fmt::format("CREATE TABLE IF NOT EXISTS {} (id INTEGER PRIMARY KEY, pages BLOB)", kGarbageTable));
     connection.run_query(fmt::format("CREATE TABLE {} (id INTEGER PRIMARY KEY, contents BLOB)", table_));
-    connection.run_query(fmt::format("INSERT INTO {} VALUES (?1, ?2)", kLoadTable), {id_, Blob{encode(definition)}});
+    connection.run_query(fmt::format("INSERT INTO {} VALUES (?1, ?2)", kLoadTable),
+                         {id_, Blob{encode(definition)}});
   });
   write_state(state);
 }
@@ -38,9 +39,9 @@ void LoadStore::remove_load(bool is_published) {
   const RowObserver::Pause pause(context_.rows);
   row_query_.reset();
   connection.run_as_ddl([&] {
-    connection.run_query(
-        fmt::format("INSERT INTO {} (pages) SELECT contents FROM {} WHERE id >> 32 = ?1", kGarbageTable, table_),
-        {int64_t{is_published ? kReplaced : kOwned}});
+    connection.run_query(fmt::format("INSERT INTO {} (pages) SELECT contents FROM {} WHERE id >> 32 = ?1",
+                                     kGarbageTable, table_),
+                         {int64_t{is_published ? kReplaced : kOwned}});
     connection.run_query(fmt::format("DROP TABLE {}", table_));
     connection.run_query(fmt::format("DELETE FROM {} WHERE id = ?1", kLoadTable), {id_});
   });
@@ -49,7 +50,8 @@ void LoadStore::remove_load(bool is_published) {
 std::string LoadStore::read_row(int64_t key) {
   Connection& connection = context_.connection;
   if (!row_query_)
-    row_query_ = connection.prepare_statement(fmt::format("SELECT contents FROM {} WHERE id = ?1", table_)).handle;
+    row_query_ =
+        connection.prepare_statement(fmt::format("SELECT contents FROM {} WHERE id = ?1", table_)).handle;
   sqlite3_bind_int64(row_query_.get(), 1, key);
   const absl::Cleanup reset = [&] { connection.reset_statement(row_query_.get()); };
   if (!connection.step_statement(row_query_.get())) return {};
@@ -80,7 +82,8 @@ void LoadStore::write_state(const LoadState& state) {
 LoadStore::Chunk& LoadStore::get_chunk(RowKind kind, storage::PageNumber number) {
   const int64_t key = kind << 32 | number / kChunkPageCount;
   auto found = chunks_.find(key);
-  if (found == chunks_.end()) found = chunks_.emplace(key, Chunk{storage::PageSet::deserialize(read_row(key))}).first;
+  if (found == chunks_.end())
+    found = chunks_.emplace(key, Chunk{storage::PageSet::deserialize(read_row(key))}).first;
   return found->second;
 }
 
@@ -116,8 +119,8 @@ void free_garbage(TransactionContext& context) {
   if (!has_garbage(context)) return;
   int64_t last_id = 0;
   {
-    const std::vector<Row> rows =
-        connection.run_query(fmt::format("SELECT id, pages FROM {} LIMIT {}", kGarbageTable, kMaxFreedRowCount));
+    const std::vector<Row> rows = connection.run_query(
+        fmt::format("SELECT id, pages FROM {} LIMIT {}", kGarbageTable, kMaxFreedRowCount));
     storage::StatementPages pages(connection.get_pages());
     for (const Row& row : rows) {
       if (pages.get_freed_pages().size() >= kChunkPageCount / 2) break;

@@ -1,5 +1,5 @@
-// The internal tables of long changes. Their rows hold page numbers, which differ between layouts, so no digest
-// covers them and no result depends on them.
+// The internal tables of long changes. Their rows hold page numbers, which differ between layouts, so no
+// digest covers them and no result depends on them.
 #pragma once
 
 #include "sql/transaction_context.h"
@@ -35,7 +35,9 @@ class LoadStore final : public storage::ForkPages {
   LoadState read_state();
   void write_state(const LoadState& state);
 
-  bool is_owned(storage::PageNumber number) override { return get_chunk(kOwned, number).pages.contains(number); }
+  bool is_owned(storage::PageNumber number) override {
+    return get_chunk(kOwned, number).pages.contains(number);
+  }
   void set_owned(storage::PageNumber number, bool is_owned) override;
   void add_replaced(storage::PageNumber number) override;
 

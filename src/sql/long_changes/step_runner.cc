@@ -28,13 +28,15 @@ StatementResult make_result(const Result& result) {
 // The columns by which the table's b-tree is ordered, as a list for SQL.
 std::string format_row_key(TransactionContext& context, const std::string& table) {
   std::vector<std::string> columns;
-  for (const Row& row : run_pragma(context.connection, "index_info", table)) columns.push_back(get_text(row[2]));
+  for (const Row& row : run_pragma(context.connection, "index_info", table))
+    columns.push_back(get_text(row[2]));
   return quote_identifiers(columns.empty() ? context.schema.get_traits(table).key_columns : columns);
 }
 
 std::string format_parameters(size_t first_number, size_t count) {
   std::vector<std::string> parameters;
-  while (parameters.size() < count) parameters.push_back(fmt::format("?{}", first_number + parameters.size()));
+  while (parameters.size() < count)
+    parameters.push_back(fmt::format("?{}", first_number + parameters.size()));
   return fmt::format("({})", fmt::join(parameters, ", "));
 }
 
@@ -68,7 +70,8 @@ class StepRunner {
       if (mode != TableLockMode::kFork) continue;
       for (auto& [name, root] : list_trees(context_, table)) {
         state.tree_names.push_back(std::move(name));
-        state.trees.push_back({.root = root, .starts_empty = definition.starts_empty && table == definition.table});
+        state.trees.push_back(
+            {.root = root, .starts_empty = definition.starts_empty && table == definition.table});
       }
     }
     for (const auto& [name, root] : list_trees(context_, "sqlite_sequence")) state.sequence_root = root;
@@ -110,8 +113,10 @@ class StepRunner {
     Connection& connection = context_.connection;
     if (state.step_count != step.step_count || state.progress.has_unchecked_keys ||
         (definition.starts_empty &&
-         !connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(definition.table))).empty()))
-      throw SqlException(sqlstate::kSerializationFailure, "the table of a large COPY has changed since its load");
+         !connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(definition.table)))
+              .empty()))
+      throw SqlException(sqlstate::kSerializationFailure,
+                         "the table of a large COPY has changed since its load");
     for (const storage::ForkedTree& tree : state.trees) {
       if (tree.fork_root != 0) store.add_replaced(tree.root);
     }
@@ -127,7 +132,8 @@ class StepRunner {
       });
     });
     for (auto& [table, write] : context_.block_written_tables) {
-      if (definition.starts_empty && equals_ignoring_case(table, definition.table)) write = BlockWrite::kReloaded;
+      if (definition.starts_empty && equals_ignoring_case(table, definition.table))
+        write = BlockWrite::kReloaded;
     }
     return {.tag = format_command_tag("COPY", step.row_count)};
   }
@@ -142,7 +148,8 @@ class StepRunner {
   }
 
   StatementResult operator()(const AbortLoad& step) {
-    if (locks_.find_load(step.id) != nullptr) LoadStore(context_, step.id).remove_load(/*is_published=*/false);
+    if (locks_.find_load(step.id) != nullptr)
+      LoadStore(context_, step.id).remove_load(/*is_published=*/false);
     return {};
   }
 
@@ -163,9 +170,10 @@ class StepRunner {
  private:
   const LoadDefinition& get_definition(LoadId id) {
     if (const LoadLocks::Load* load = locks_.find_load(id)) return load->definition;
-    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
-                             .message = "the master has undone a large COPY, because its node was out of contact",
-                             .hint = "Retry the transaction."});
+    throw SqlException(
+        Error{.sqlstate = sqlstate::kSerializationFailure,
+              .message = "the master has undone a large COPY, because its node was out of contact",
+              .hint = "Retry the transaction."});
   }
 
   // A load may read what an earlier one of its block has written.
@@ -193,7 +201,8 @@ class StepRunner {
     std::vector<storage::ForkedTree> earlier_trees;
     for (const LoadId earlier_id : state.earlier_ids) {
       get_definition(earlier_id);
-      std::ranges::copy(LoadStore(context_, earlier_id).read_state().trees, std::back_inserter(earlier_trees));
+      std::ranges::copy(LoadStore(context_, earlier_id).read_state().trees,
+                        std::back_inserter(earlier_trees));
     }
 
     Connection& connection = context_.connection;
@@ -212,8 +221,9 @@ class StepRunner {
     call_external([&] { pages.settle_freelist(); });
     for (const storage::ForkedTree& tree : earlier_trees) TreeFork::leave_fork(pages, tree);
     connection.revalidate_cached_pages();
-    if (context_.records.get_written_key_count() != 0 || connection.has_run_ddl() ||
-        !call_external([&] { return TreeFork::store_forks(pages, state.trees, state.sequence_root, store); })) {
+    if (context_.records.get_written_key_count() != 0 || connection.has_run_ddl() || !call_external([&] {
+          return TreeFork::store_forks(pages, state.trees, state.sequence_root, store);
+        })) {
       throw SqlException(sqlstate::kFeatureNotSupported,
                          "its rows cause a change of jobs, of a sequence's position or of the schema");
     }
@@ -227,7 +237,8 @@ class StepRunner {
     Connection& connection = context_.connection;
     const std::string key = format_row_key(context_, table);
     Row bounds = std::exchange(state.checked_key, {});
-    std::string range = bounds.empty() ? "1" : fmt::format("({}) > {}", key, format_parameters(1, bounds.size()));
+    std::string range =
+        bounds.empty() ? "1" : fmt::format("({}) > {}", key, format_parameters(1, bounds.size()));
     std::vector<Row> last_keys =
         connection.run_query(fmt::format("SELECT {0} FROM {1} WHERE {2} ORDER BY {0} LIMIT 1 OFFSET {3}", key,
                                          quote_identifier(table), range, kCheckedRowsPerStep),
@@ -235,14 +246,17 @@ class StepRunner {
     state.progress.has_unchecked_keys = !last_keys.empty();
     if (!last_keys.empty()) {
       state.checked_key = std::move(last_keys.front());
-      range += fmt::format(" AND ({}) <= {}", key, format_parameters(bounds.size() + 1, state.checked_key.size()));
+      range +=
+          fmt::format(" AND ({}) <= {}", key, format_parameters(bounds.size() + 1, state.checked_key.size()));
       bounds.insert(bounds.end(), state.checked_key.begin(), state.checked_key.end());
     }
     const auto is_checked = [](const ForeignKey&) { return true; };
-    if (connection.run_query(format_orphan_query(context_.schema, table, is_checked, range), bounds).empty()) return;
-    throw SqlException(Error{.sqlstate = sqlstate::kForeignKeyViolation,
-                             .message = fmt::format("COPY {}: a row violates a foreign key constraint", table),
-                             .table = table});
+    if (connection.run_query(format_orphan_query(context_.schema, table, is_checked, range), bounds).empty())
+      return;
+    throw SqlException(
+        Error{.sqlstate = sqlstate::kForeignKeyViolation,
+              .message = fmt::format("COPY {}: a row violates a foreign key constraint", table),
+              .table = table});
   }
 
   TransactionContext& context_;

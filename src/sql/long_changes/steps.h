@@ -1,5 +1,5 @@
-// The steps of changes that are too large for one command. Each is a statement with Statement::step, and mostly
-// a command of its own. See journal/large-loads.md.
+// The steps of changes that are too large for one command. Each is a statement with Statement::step, and
+// mostly a command of its own. See journal/large-loads.md.
 //
 // A load inserts the rows of one COPY into forks of the trees that it writes, and PublishLoad makes those the
 // real trees. Meanwhile its locks make other writes to these tables wait.
@@ -46,13 +46,15 @@ struct LoadPlan {
 
 // A read on the client's node, in its block. Its result is a LoadPlan.
 struct PlanLoad {};
-// Takes the locks, and waits for those of other loads. Its result, like that of the next two, is a LoadProgress.
+// Takes the locks, and waits for those of other loads. Its result, like that of the next two, is a
+// LoadProgress.
 struct BeginLoad {
   LoadId id = 0;
   LoadDefinition definition;
   std::vector<LoadId> earlier_ids;  // Those that the client's block has published.
 };
-// Steps take effect in the order of their numbers, from 0. A repeated one does nothing, and an early one fails.
+// Steps take effect in the order of their numbers, from 0. A repeated one does nothing, and an early one
+// fails.
 struct LoadRows {
   LoadId id = 0;
   uint64_t step_number = 0;

@@ -85,8 +85,7 @@ uint64_t load_copy_rows(TransactionContext& context, CompiledStatement& insert, 
   return row_count;
 }
 
-uint64_t load_encoded_rows(CompiledStatement& insert, const CopyDetails& copy,
-                           std::string_view rows) {
+uint64_t load_encoded_rows(CompiledStatement& insert, const CopyDetails& copy, std::string_view rows) {
   std::vector<Value> row(insert.get_translation().columns.size());
   std::optional<Decoder> decoder(rows);
   size_t line_number = 0;

@@ -21,7 +21,8 @@ std::pair<DeclaredType, DeclaredType> get_key_types(Schema& schema, const std::s
 }
 
 std::string format_orphan_query(SchemaCache& schema, const std::string& table,
-                                const std::function<bool(const ForeignKey&)>& is_checked, std::string_view condition) {
+                                const std::function<bool(const ForeignKey&)>& is_checked,
+                                std::string_view condition) {
   std::string conditions = "0";
   for (const ForeignKey& key : schema.get_traits(table).foreign_keys) {
     if (!is_checked(key) || key.parent_columns.size() != key.columns.size()) continue;

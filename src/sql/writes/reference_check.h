@@ -12,7 +12,7 @@ std::pair<DeclaredType, DeclaredType> get_key_types(Schema& schema, const std::s
 // A query that returns a row if any row that meets `condition` lacks the parent of a checked key.
 std::string format_orphan_query(SchemaCache& schema, const std::string& table,
                                 const std::function<bool(const ForeignKey&)>& is_checked,
- std::string_view condition = "");
+                                std::string_view condition = "");
 
 // Throws 23503 if a row lacks the parent that `column` refers to. ADD COLUMN does not check that.
 void check_column_references(TransactionContext& context, const std::string& table,

@@ -98,7 +98,8 @@ class TreeFork::Relocation {
       const PageReference link = links.references[index];
       if (!touched_pages_.contains(link.number) || (link.is_overflow && !follows_overflow)) continue;
       if (!link.is_overflow) update_links(link, follows_overflow, depth + 1);
-      const PageNumber moved = link.is_overflow ? move_overflow_chain(link.number) : move_if_shared(link.number);
+      const PageNumber moved =
+          link.is_overflow ? move_overflow_chain(link.number) : move_if_shared(link.number);
       if (moved == link.number) continue;
       boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&page[links.offsets[index]]), moved);
       has_changed = true;

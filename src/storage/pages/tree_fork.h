@@ -9,8 +9,8 @@ namespace quorate::storage {
 // A fork shares each page with its original until it changes that page or one below it. The original must not
 // change while the fork exists.
 struct ForkedTree {
-  PageNumber root = 0;       // Of the original.
-  PageNumber fork_root = 0;  // 0 until the first change.
+  PageNumber root = 0;        // Of the original.
+  PageNumber fork_root = 0;   // 0 until the first change.
   bool starts_empty = false;  // It shares no page.
 };
 
