@@ -19,18 +19,24 @@ struct CatalogContext {
   std::span<const SessionSetting> settings;
   std::string_view user;
   Role role = Role::kReadOnly;
+  std::function<int64_t(const CatalogRelation&)> measure_relation;  // Returns its bytes.
 
   // Throws 0A000 if the statement has no settings.
   const std::string* find_setting(std::string_view name) const;
   const std::string& get_database_name() const { return *find_setting(kDatabaseSetting); }
   // Whether the search path lacks `public`.
   bool qualifies_public() const;
+  // The schemas of the search path that exist, behind that of the session's temporary objects if that does.
+  std::vector<std::string> list_search_schemas() const;
+  // Finds a relation as an unqualified name in a statement would.
+  const CatalogRelation* find_visible_relation(const std::string& name) const;
 };
 
 struct SystemTableDeclaration {
   std::string_view name;  // With its schema, unless that is pg_catalog.
   int64_t oid;
-  std::string_view columns;  // Each is a name, and a colon and a pg_type.typname unless it is text.
+  std::string_view
+      columns;  // Each is a name, and a colon and a pg_type.typname unless it is text or an object's name.
 };
 
 std::span<const SystemTableDeclaration> get_system_table_declarations();
