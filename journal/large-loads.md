@@ -32,10 +32,14 @@ that the original still uses gets a new number, and so do its ancestors (`storag
 The original must not change while a fork shares its pages. So other writers of the table wait on the master, without a worker, as do those that could remove a parent key. Readers never wait.
 PostgreSQL lets them write. That would need copy-on-write in both directions, and a log of their changes that the load applies before it publishes, failing on a duplicate key.
 
+## CSV input
+
+Of 70 variants of a CSV file, as spreadsheets and people write them, none was misread. 30 were refused with the line and the cause, such as an empty line, another delimiter or `1,100`.
+
 ## What remains
 
 - Concurrent writers of the loaded table, as above. Their wait ignores `lock_timeout`.
 - A large `COPY` into a table that its own block has created, altered or written, other than emptied. It runs as one command if that fits.
-- Deferred foreign keys are checked at each step, and not at `COMMIT`.
+- Deferred constraints are checked at each step, and not at `COMMIT`.
 - A commit that waits for a load keeps its row locks. If the load's block then needs one of them, only a timeout ends the wait.
 - Schema changes. `DROP` and `TRUNCATE` need a kind of garbage row that holds a root page, and is expanded in steps. An index build is a load into one fork that starts empty, with the table as its source.

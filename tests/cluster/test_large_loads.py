@@ -172,6 +172,21 @@ def test_error_in_the_last_row_loads_nothing(cluster, node, last_row, sqlstate):
     assert count_rows(cluster) == 1
 
 
+def test_deferred_unique_key_is_checked(cluster, node):
+    node.query("CREATE TABLE seats (id INTEGER UNIQUE DEFERRABLE INITIALLY DEFERRED, code INT, note TEXT)")
+    with expect_sqlstate("23505"):
+        load_rows(node, "seats", make_items([*range(ROW_COUNT), 7]))
+    assert load_rows(node, "seats", make_items(range(ROW_COUNT))) == ROW_COUNT == count_rows(cluster, "seats")
+
+
+def test_temporary_table_hides_the_permanent_one(cluster, node):
+    with node.connect() as connection:
+        connection.execute("CREATE TEMPORARY TABLE items (id INTEGER PRIMARY KEY, code INTEGER, filler TEXT)")
+        copy_rows(connection, "items", make_items(range(ROW_COUNT)))
+        assert connection.execute("SELECT count(*) FROM items").fetchall() == [(ROW_COUNT,)]
+    assert count_rows(cluster) == 0
+
+
 def test_others_see_the_old_table_and_its_writers_wait(cluster, node):
     node.query("CREATE TABLE owners (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO owners VALUES (1), (2);"
                "ALTER TABLE items ADD COLUMN owner_id INTEGER DEFAULT 1 REFERENCES owners;"

@@ -10,6 +10,7 @@
 #include "sql/request_ids/request_record.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/writes/copy_loader.h"
+#include "sql/writes/deferrable_keys.h"
 #include "sql/writes/reference_check.h"
 #include "sqlite/nondeterministic_error.h"
 
@@ -215,6 +216,9 @@ class StepRunner {
     });
     connection.revalidate_cached_pages();
     run(table, state);
+    // At the end of the command, the forks are out of sight.
+    check_reported_keys(context_, /*includes_deferred=*/true);
+    context_.reported_keys.clear();
     connection.commit_transaction();
     connection.defer_transaction();
 
