@@ -32,6 +32,17 @@ that the original still uses gets a new number, and so do its ancestors (`storag
 The original must not change while a fork shares its pages. So other writers of the table wait on the master, without a worker, as do those that could remove a parent key. Readers never wait.
 PostgreSQL lets them write. That would need copy-on-write in both directions, and a log of their changes that the load applies before it publishes, failing on a duplicate key.
 
+## Measurements
+
+Two million rows, 165 MB as CSV, through `psql` on 12 CPUs of a busy machine; one run each, so only large differences count. Quorate had three nodes on loopback. PostgreSQL 18 had two standbys, one of them synchronous.
+
+| `COPY FROM` | Quorate | PostgreSQL |
+| --- | --- | --- |
+| CSV, with a primary key | 2.5 s | 4.6 s |
+| binary | 2.9 s | 4.0 s |
+| CSV, with a second index of random keys | 9.6 s | 15.7 s |
+| 1,000 rows of CSV, with the login | 25 ms | 26 ms |
+
 ## CSV input
 
 Of 70 variants of a CSV file, as spreadsheets and people write them, none was misread. 30 were refused with the line and the cause, such as an empty line, another delimiter or `1,100`.

@@ -40,6 +40,16 @@ A cursor without `SCROLL` stores its first 64 MiB, which was the limit of any cu
 
 The 30 s protect other writers, and the followers, from one command. A read delays neither now, so it has no limit, as in PostgreSQL. A block gets the limit with its first write. Runaway reads are still held to 64 threads, and end with their connection.
 
+## Measurements
+
+The table and the setup are those of [large loads](large-loads.md#measurements).
+
+| export | Quorate | PostgreSQL |
+| --- | --- | --- |
+| `COPY TO`, CSV | 1.3 s | 1.3 s |
+| `COPY TO`, binary | 1.4 s | 1.0 s |
+| a query, with `FETCH_COUNT=10000` | 1.2 s | 0.9 s |
+
 ## What remains
 
 - A query after a write of its block is not streamed. The stream would need a copy of the overlay and of SQLite's dirty pages.
