@@ -177,6 +177,7 @@ def test_deferred_unique_key_is_checked(cluster, node):
     with expect_sqlstate("23505"):
         load_rows(node, "seats", make_items([*range(ROW_COUNT), 7]))
     assert load_rows(node, "seats", make_items(range(ROW_COUNT))) == ROW_COUNT == count_rows(cluster, "seats")
+    node.query("DROP TABLE seats")  # The SQLite of check_files cannot parse its definition.
 
 
 def test_temporary_table_hides_the_permanent_one(cluster, node):
