@@ -66,7 +66,7 @@ void SteppedLoad::submit_step(const std::shared_ptr<SentStep>& step) {
   step->sent_at = Clock::now();
   step->outcome.reset();
   context_.client.submit_write(std::move(request),
-                               [step](node::WriteOutcome outcome) { step->outcome = std::move(outcome); });
+                               [sent = step](node::WriteOutcome outcome) { sent->outcome = std::move(outcome); });
 }
 
 bool SteppedLoad::is_window_full() const {
