@@ -65,8 +65,8 @@ void SteppedLoad::submit_step(const std::shared_ptr<SentStep>& step) {
   request.command.statements.front().step = step->step;
   step->sent_at = Clock::now();
   step->outcome.reset();
-  context_.client.submit_write(std::move(request),
-                               [sent = step](node::WriteOutcome outcome) { sent->outcome = std::move(outcome); });
+  context_.client.submit_write(
+      std::move(request), [sent = step](node::WriteOutcome outcome) { sent->outcome = std::move(outcome); });
 }
 
 bool SteppedLoad::is_window_full() const {
