@@ -28,3 +28,20 @@ At 56,000 users the prototype matched a preload through SQL: 0.26 and 0.26 reads
 
 A billion stored request IDs would take 56 GB and several minutes for each node. The computed ones have the generations that the merge policy leaves. Their filter pages repeat 64 real ones,
 because an exact filter would take 8 s of hashing at each start, which a real node does not spend.
+
+## The model against stored data
+
+24,000 users (4 GB) with 512 MiB, at 15,000 commands a second for 15 s; one run each.
+
+| | stored | computed |
+| --- | --- | --- |
+| pages read a command | 0.327 | 0.335 |
+| bytes written a command | 3,203 | 3,532 |
+| CPU µs a command | 170 | 165 |
+
+The computed file writes each page of a run on its own, and cannot merge neighbors.
+
+## Disk space
+
+A command takes 0.19 slots and 390 bytes of new pages, so ten minutes need about 13 and 9.5 GB. Storing a changed page as its difference from the computed one would save about half, by my estimate, and cost CPU time that the figures would
+include. An overflow file in memory was chosen instead, with a real read or write for each access.

@@ -63,8 +63,55 @@ Single runs with prefetch:
 
 Both `outage` runs reached the time limit of the measurement before their final checks. Smaller ones passed them.
 
+## Waiting less
+
+| problem | change |
+| --- | --- |
+| One cold command held back all of the master's later ones. | Each command completes on its own, and holds back only its connection, for up to 40 ms. |
+| A follower repeated each descent, one read after another, and blocked on every key that no parameter predicts. | A batch lists the pages that the master has read. It waits only for the unpredicted ones. The others mostly belong to later batches. |
+| Under overload the job age reached 13 s. I had blamed the charge for disk waits. In fact the jobs' loads ran behind their execution: after 250 ms a job started anyway, and read 8 pages itself. | Jobs have their own limit of reads, and wait up to 2 s. At 80,000 offered, the p99 of the age fell from 12.8 to 3.0 s (one run each), and later runs gave 1.6 to 1.9. |
+| One thread limited a replay, and a group of jobs delayed the commands' loads. | A second thread takes the jobs, the scans and every other 1,024 entries of a backlog. |
+| A read of 100 ms no longer counted as a slow disk, since no worker waited for it. A new test found that. | The duration of the last read counts too. |
+
+Each alone, by the method of [deferred-write-back.md](deferred-write-back.md). Figures are the p50 and p99 of the median second, in ms.
+
+| variant | three runs |
+| --- | --- |
+| one node at 40,000: default | 4.1, 17; 4.2, 16; 6.1, 23 |
+| whole groups in one order | 7.1, 18; 4.6, **12**; 17, 43 |
+| one thread | 8.3, 28; 21, 53; 250, 309 |
+| three sites at 20,000, floor 10: default | 13.5, 23; 13.3, 20 |
+| a batch waits for all listed pages | 14.1, 20; 13.7, 20 |
+| no lists | 17.7, 28; 16.9, 26 |
+
+The third round of the last three had 7 CPUs stolen, and a p50 of 120 to 240 ms in each. So the release by connection lowers the p50, and has no shown effect on the p99. Not waiting for the upcoming pages gains 0.5 ms of the p50.
+
+A replay of 312,000 entries took 5.6 and 4.3 s with two threads, and 6.0 and 7.1 s with one, on a busy machine. Computing pages is 43% of the loader's time, so stored data should be faster.
+
+## Other schemas
+
+`python3 -m timing.cold_schemas --rows 200000`: UUID keys, two secondary indexes and a foreign key, on three nodes with 256 MiB. Blocking reads for each statement or block, in one run each.
+
+| statement | master, before; after rows are loaded through the index | follower, after |
+| --- | --- | --- |
+| insert, with parameters; with literals | 0, 0; 0, 0.03 | 0, 0.02 |
+| update by key | 0.85; 0 | 0 |
+| update of an indexed column | 1.01; 0.26 | 0.03 |
+| delete | 1.21; 0.58 | 0.09 |
+| block with a read, an insert and an update | 0.82; 0 | 0, but 3.1 on the client's node |
+
+The old entries of secondary indexes are still unpredicted on the master, and a block's statements read page by page on their origin. That run also loaded each row's siblings, which doubled the reads ahead; it no longer does.
+
+## The warm list
+
+After 22 s of the burst, the list had 518,000 pages, which an idle node loaded in 11.5 s. A query for a random user then read 5.2 pages instead of 8.35, in two pairs of runs. Its time, 1.0 to 1.8 ms either way, was lost in the noise.
+
 ## Open
 
-- Under overload, jobs get older than without prefetch. Probably they are charged for their blocking reads, while commands have become cheap; not isolated.
-- A group waits for its deepest search, and later groups wait for it. That is probably most of the p50 of 6 ms.
-- After an outage, the journal of an interrupted checkpoint, the replay and the 3 s wait for absent voters follow each other. The goal of 5 s needs all three to overlap, and a shorter replay.
+- **The peak is bound by CPU time,** at 110 µs a command or more: 73,000 a second on 10 CPUs of one host, and 44,000 to 47,000 on a slower one, with 27,000 reads a second beside them. The disk would allow about 180,000, at 0.6 reads a command.
+  Of about 8.6 busy CPUs, execution took 3.4, the front end 1.7, the loader 1.0, readers 0.7, and the zeroing of new memory 0.5.
+- On six machines, the p50 was 40 to 70 ms on a floor of 19. The time was in the followers, whose threads waited for CPUs while others were idle or stolen. A near quorum needs all three near followers.
+- Followers wait 13 to 20 ms at p99 for the announced jobs of the ten largest users, about eight times a second. The master allows 1.25 times its own 3 ms, and no report can arrive in that time.
+- A batch passes through the loader's thread even if all of its pages are cached. Starting it at once was not tried.
+- Nothing slows the master for a voter that lags. One was 490,000 entries behind when the master's site was lost, and writes resumed after 18 s.
+- After an outage, one node resumed in 4.8 s (one run), and six machines in 17 s, where the slowest replayed 814,000 entries. A replay reads 0.95 pages an entry, beside 2.9 GB of filters. The wait for absent voters now overlaps it.

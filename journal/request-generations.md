@@ -33,3 +33,17 @@ An ID from the far future must not keep its file. So a file is due at the end of
 
 `job_state` must tell a committed job from an unknown one for ever, and that took a key of about 5 bytes for each. Expiry would change its answer. Job IDs are nearly consecutive,
 so RocksDB now holds bitmaps, which its compression shrinks further. A flush reads and rewrites the one or two that it touches, so no merge operator is needed.
+
+## The gain alone
+
+A switch sent the request IDs to RocksDB again, without its former filter in memory. One node and the generator on 10 CPUs, empty tables, 100,000 commands a second offered for 9 s; three alternating runs, of which the third had stolen CPUs.
+
+| | thousands a second | CPU µs a command |
+| --- | --- | --- |
+| generations | 102, 102, 106 (with a backlog) | 73, 67, 76 |
+| RocksDB | 77, 82, 102 | 97, 87, 69 |
+
+## What still grows
+
+By reading every writer of records: a pending job and its unique key are deleted when the job ends. A committed job keeps under one bit, for `job_state`. A failed job stays until its user retries or deletes it.
+A request ID stays unless it can expire. The other records have one key for each sequence or dropped table.

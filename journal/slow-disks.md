@@ -31,3 +31,16 @@ and stalls of 1 s in every 3 s still move nothing. No throttled device was tried
 Heartbeats have their own channel, so a master whose batches got stuck kept its term for as long as that lasted. No follower has its log, so a handover is impossible, and an election would choose it again.
 It now resigns and abstains for 10 s if a quorum has been idle for 5 s without receiving any part of a batch. Followers that execute a long command, and large batches in transit, do not count.
 A plain timeout on commits was rejected: it would depose the master during every long command.
+
+## The scenarios
+
+`slow-disks` throttles inside the node's file system, and `half-cpu` stops and continues the processes. Control groups were rejected: they need root, and a throttled writer can stall others through the file system's journal.
+All runs below had right answers. Each is one run on a saturated machine, so latencies are upper bounds.
+
+| run | result | target |
+| --- | --- | --- |
+| `slow-disks --rate 10000`, six nodes | The master moved in 1.7 s, and then had a p99 of 75 ms. Before the fault it was 75 too. | 3 s: met. 60 ms: missed |
+| `half-cpu --layout 1,1,1`, two runs | The worst second had 42% and 112% of the measured peak. The calibration itself varied by 20% with the machine's other load. | 90%: not shown |
+| `site-loss --preload computed --rate 10000`, two trials | Writes resumed within 543 ms. | 1 s: met |
+| `node-loss`, likewise | gaps of 41 to 94 ms; p99 57 to 186 ms | 100 ms: met. 50 ms: missed |
+| `outage --rate 8000`, six nodes on one disk | Writes resumed in 8.1 s. | 5 s: missed |
