@@ -10,10 +10,6 @@ namespace {
 // Closing a socket with unread input resets it, which can destroy replies that are still in transit. So
 // input is discarded until the client closes its side, for at most this long.
 constexpr std::chrono::milliseconds kLingerTimeout{500};
-// System calls are most of a refusal's cost. So after one, a connection's commands collect in its socket for
-// this long, and then share a read and a write. See journal/admission.md.
-constexpr std::chrono::milliseconds kReadDelayAfterRefusal{16};
-using ReadTick = std::chrono::duration<int64_t, std::ratio<2, 1000>>;  // Such reads share their wake-ups.
 
 }  // namespace
 
@@ -50,10 +46,7 @@ void Connection::handle_events(uint32_t events) {
   if ((events & EPOLLOUT) != 0) is_waiting_for_writability_ = false;
   if (has_input_ended_) return update();
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) return end_input();
-  if ((events & EPOLLIN) != 0) {
-    is_input_deferred_ = next_read_at_ != TimePoint() && !close_deadline_ && Clock::now() < next_read_at_;
-    if (!is_input_deferred_) return read_input();
-  }
+  if ((events & EPOLLIN) != 0) return read_input();
   update();
 }
 
@@ -66,11 +59,6 @@ void Connection::update() {
       session_.discard_output();
     }
     session_.make_progress();
-  }
-  if (session_.take_refusal()) {
-    next_read_at_ = std::chrono::floor<ReadTick>(Clock::now() + kReadDelayAfterRefusal);
-  } else if (next_read_at_ == TimePoint()) {
-    is_input_deferred_ = false;
   }
   if (session_.is_finished() && session_.get_output().empty()) {
     if (has_input_ended_) return close();
@@ -98,7 +86,6 @@ bool Connection::send_output() {
 
 // Reads once, so that a deep pipeline does not keep the loop from its other connections.
 void Connection::read_input() {
-  next_read_at_ = {};
   const std::span<char> buffer = loop_.get_read_buffer();
   const std::optional<size_t> byte_count = socket_.read_some(buffer);
   if (!byte_count) return end_input();
@@ -134,8 +121,7 @@ void Connection::update_events() {
 }
 
 TimePoint Connection::get_deadline() const {
-  return close_deadline_.value_or(std::min({write_deadline_, session_.get_idle_deadline(),
-                                            is_input_deferred_ ? next_read_at_ : TimePoint::max()}));
+  return close_deadline_.value_or(std::min(write_deadline_, session_.get_idle_deadline()));
 }
 
 void Connection::set_timer(TimePoint expiry) {
@@ -146,10 +132,6 @@ void Connection::handle_timer() {
   timer_expiry_ = TimePoint::max();
   const TimePoint now = Clock::now();
   if (now >= close_deadline_.value_or(write_deadline_)) return close();
-  if (is_input_deferred_ && now >= next_read_at_) {
-    if (!has_input_ended_ && session_.can_accept_input()) return read_input();
-    next_read_at_ = {};
-  }
   session_.check_idle_transaction(now);
   update();
 }

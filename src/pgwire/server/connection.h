@@ -42,9 +42,7 @@ class Connection {
   // Advances the session, sends its output, and waits for what it needs next.
   void update();
   bool send_output();
-  bool needs_input() const {
-    return !has_input_ended_ && (close_deadline_ || (session_.can_accept_input() && !is_input_deferred_));
-  }
+  bool needs_input() const { return !has_input_ended_ && (session_.can_accept_input() || close_deadline_); }
   void read_input();
   void end_input();
   void start_closing();
@@ -61,9 +59,6 @@ class Connection {
   uint32_t watched_events_ = kInitialEvents;
   TimePoint timer_expiry_ = TimePoint::max();
   TimePoint write_deadline_ = TimePoint::max();
-  TimePoint next_read_at_;  // In the future only just after a refused write.
-  bool is_input_deferred_ =
-      false;  // The timer reads at `next_read_at_`, and the poller does not watch for input.
   std::optional<TimePoint> close_deadline_;  // Set once everything has been sent.
   bool is_update_scheduled_ = false;
   bool is_waiting_for_writability_ = false;

@@ -32,6 +32,12 @@ TEST_F(PipelineTest, SubmitsWritesAtOnceAndRepliesInOrder) {
   EXPECT_EQ(parameters["quorate.commit_index"], "3");
 }
 
+TEST_F(PipelineTest, CompleteRepliesWaitForAnEarlierWrite) {
+  EXPECT_EQ(send(make_statement("CALL add(1)") + kSync + make_execute() + kSync + kSync + make_statement("BEGIN") + kSync), "");
+  database.finish_write(0);
+  EXPECT_EQ(read_replies(), "1 2 C(CALL) Z(I) E(34000) Z(I) Z(I) 1 2 C(BEGIN) Z(T)");
+}
+
 TEST_F(PipelineTest, EachReadReportsItsCommitIndex) {
   query("SELECT 1");
   for (const char* text : {"SELECT 1", "BEGIN; SELECT 1"}) {
