@@ -282,3 +282,33 @@ that it had admitted, and the master's lanes take turns, so those were the faste
 
 That is 85 to 92% of the peak. The second row without reserved CPUs gave 50.8 and 49.2 in one run, so the reservation may cost something in a storm. `storm-failover` was not run again.
 `starvation --rate 55000` acknowledged 28,000 to 34,000 commands a second, each with its own job.
+
+## Storms with CPU time as the limit
+
+In a storm the front end's demand made the CPU plan give up reserved CPUs, and the workers then waited behind refusals for a fifth of their time. Now busy workers keep their CPUs while the node refuses.
+A saturated front end reads more commands for each system call, so it needs no more CPUs. A refusal also takes no pipeline entry any more. These two were not timed apart.
+
+Six nodes with four CPUs each saturated at 53,900 a second. At three times that, one run each, with the delay of the next paragraph:
+
+| scenario | goodput | share | two seconds after the storm |
+| --- | --- | --- | --- |
+| `retry-storm --seconds 8` | 51,900, then 51,300 | 96%, 95% | p99 15.2 ms |
+| `storm-failover --seconds 6` | 49,800; 45,200 without the master | 92%; 84% | p99 43.8 ms on a floor of 40 |
+
+Without its neighbour, the new master serves twice as many clients, and its two shared CPUs are full.
+
+**Reading a connection only every 16 ms after a refusal** was to save system calls (ec510fd7). It saved nothing. Two nodes at 165,000 offered, alternating, had a goodput of 83,000 and 87,000 with it, and 102,000 and 103,000 without.
+So it was removed, and the six-node runs were not repeated.
+
+## Paused followers on a full link
+
+The known issue's test abandons 2 to 44 of 1,200 writes after its storm, in twelve runs of the code before and after these changes. Goodput is 93% of the load or more. Copies raise the link's load to about 80%, so each pause fills the limit.
+Six runs a row:
+
+| variant | abandoned after the storm |
+| --- | --- |
+| end the refusals once they fill under 30% of the time, and leave stalls out of `retry_after_ms` | 0 to 32: the next pause starts them again |
+| and start them only if new writes exceed completions by half | 0 to 1,111, with goodput near 0 in some storms: a late start is far worse than a needless one |
+| rounds of up to 12 ms while the quorum lags | 3 to 21, and about 7% more goodput in the storm; too little for a longer pause at each handover |
+
+None was kept. The remaining cure is to keep copies off the link. A joined retry is sent after all when its connection sends another write, so pipelines defeat joining, and a copy's entry repeats the whole command.

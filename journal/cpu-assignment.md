@@ -99,3 +99,15 @@ One profile of the master's workers, two nodes at 25,000 a second on a busy mach
 | waits for locks; sleeping and waking | 2%; 3% |
 
 About a quarter was not attributed. No part that was added since the prototype has more than 3%.
+
+## The disk's CPU
+
+I had reserved the last CPUs, "since devices tend to interrupt the first". A virtio disk with one queue interrupts only the last, and its kernel worker runs there. That CPU was a node's first worker's, or in a local cluster that of the
+real-time generator and emulator. With six nodes at 40,000 a second, a batch then waited 2.2 and 2.4 ms for its flush. With no real-time thread there, it waited 0.8 and 0.7, in alternating runs.
+Now the CPUs are sorted by `/proc/interrupts`: a node reserves the least interrupted ones, and a local cluster gives the most interrupted to its last node.
+
+The kernel's own time on a node's CPUs now counts as demand for shared CPUs. On 8-CPU machines with cold data, four reserved CPUs were half idle while the other threads waited. That change was not timed.
+
+## Longer rounds at the peak
+
+Rounds now grow to 2.4 ms, or to a sixth of the queue delay, and messages wait as long for a batch to travel with. [write-path-time.md](write-path-time.md) has the gain.

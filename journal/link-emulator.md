@@ -70,3 +70,16 @@ The cost is that real-time threads have no timer slack, so fewer deliveries shar
 
 On a slow link each segment was its own delivery, which took 0.68 cores at 72 Mbit/s of 100. Segments of one offloaded packet are now delivered together for up to 400 µs of transmission.
 That delays no packet's last byte.
+
+## Polling for the near sites
+
+With six nodes the links carry about 60,000 packets a second, by estimate, and a sleeping forwarder costs each up to two wake-ups. These are the ms that the way to the slower follower of b, and the way back, take over 5 ms.
+The gain is the measurement's, not the server's.
+
+| forwarders | median | slowest 1% |
+| --- | --- | --- |
+| a sleeping one for each site; two runs | 0.70, 0.85; 0.45, 0.53 | 2.3, 1.5; 2.1, 0.9 |
+| one polls for all, on the CPU that the disk interrupts; two runs | 1.41, 1.46; 0.81, 0.81 | 2.2, 2.0; 1.1, 1.6 |
+| **one polls for a and b on a quiet CPU, and c's sleeps**; on another machine | 0.60, 0.57; 0.35, 0.33 | 1.2, 1.9; 0.7, 1.5 |
+
+The second row collapsed at 4,000 batches a second, with a p99 of 40 ms.
