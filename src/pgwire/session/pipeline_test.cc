@@ -33,7 +33,9 @@ TEST_F(PipelineTest, SubmitsWritesAtOnceAndRepliesInOrder) {
 }
 
 TEST_F(PipelineTest, CompleteRepliesWaitForAnEarlierWrite) {
-  EXPECT_EQ(send(make_statement("CALL add(1)") + kSync + make_execute() + kSync + kSync + make_statement("BEGIN") + kSync), "");
+  EXPECT_EQ(send(make_statement("CALL add(1)") + kSync + make_execute() + kSync + kSync +
+                 make_statement("BEGIN") + kSync),
+            "");
   database.finish_write(0);
   EXPECT_EQ(read_replies(), "1 2 C(CALL) Z(I) E(34000) Z(I) Z(I) 1 2 C(BEGIN) Z(T)");
 }
