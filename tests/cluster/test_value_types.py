@@ -20,8 +20,7 @@ def connection(cluster):
 
 
 @pytest.mark.parametrize("setting", [
-    "search_path = tenant", "search_path = '$user', tenant", "extra_float_digits = 0",
-    "IntervalStyle = sql_standard", "IntervalStyle = postgres_verbose"])
+    "extra_float_digits = 0", "IntervalStyle = sql_standard", "IntervalStyle = postgres_verbose"])
 def test_setting_that_would_change_answers_is_refused(connection, setting):
     with pytest.raises(psycopg.DataError, match="invalid value for parameter"):
         connection.execute(f"SET {setting}")

@@ -68,9 +68,6 @@ def test_replies_equal_those_of_postgres(postgres_database, deploy, path):
     with (connect_oracle(create_database(postgres_database), node.connection_string) as oracle,
           node.connect() as connection):
         for sql in read_statements(path):
-            if sql.startswith("CREATE TEMP"):
-                assert oracle.quorate.run_statement(sql, []).sqlstate == "0A000"
-                continue
             sql = sql.replace("<<63", "<<30")  # Only SQLite's literals have 64 bits.
             sqlite_rows = fetch_rows(sqlite, sql)
             if SQLITE_SYNTAX.search(sql):

@@ -86,6 +86,9 @@ def run_django(directory: Path, labels: list[str], is_postgres: bool) -> collect
 
 
 def run_sqlalchemy(directory: Path, pytest_arguments: list[str], is_postgres: bool) -> int:
+    # The setup creates the extensions citext and hstore, which Quorate lacks and this suite does not use.
+    setup_file = directory / "sqlalchemy/lib/sqlalchemy/dialects/postgresql/provision.py"
+    setup_file.write_text(setup_file.read_text().replace(" in _extensions:", " in []:"))
     with run_database(is_postgres) as connection_string:
         with psycopg.connect(connection_string) as connection:
             connection.execute("CREATE SCHEMA test_schema; CREATE SCHEMA test_schema_2")
