@@ -142,6 +142,22 @@ std::optional<int64_t> Inputs::take_replayed_value(std::string_view name) {
   return value;
 }
 
+bool Inputs::try_begin_stream(size_t batch_bytes) {
+  if (is_replaying_) return true;
+  return (recording_ == nullptr || recording_->sequence_values.empty()) &&
+         environment_->try_begin_stream(batch_bytes);
+}
+
+Inputs Inputs::fork_statement() {
+  get_statement_time_us();
+  if (recording_) fill_random_bytes({});
+  Inputs fork;
+  fork.time_us_ = time_us_;
+  fork.statement_time_us_ = statement_time_us_;
+  fork.statement_generator_ = std::exchange(statement_generator_, std::nullopt);
+  return fork;
+}
+
 void Inputs::check_interrupt() {
   if (environment_) call_external([&] { environment_->check_interrupt(); });
 }

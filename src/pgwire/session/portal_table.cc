@@ -6,14 +6,11 @@
 namespace quorate::pgwire {
 namespace {
 
-MemoryPool& get_portal_pool() {
-  static MemoryPool pool("portals");
-  return pool;
-}
+using sql::get_portal_pool;
 
 // Returns false if it has dropped the result for lack of memory.
 bool retain_result(Portal& portal) {
-  if (!portal.result) return true;
+  if (!portal.result || portal.has_stream()) return true;
   sql::StatementResult& result = *portal.result;
   std::shared_ptr<MemoryLease>& lease = result.lease.value;
   if (lease == nullptr) {
@@ -42,12 +39,14 @@ void PortalTable::check_cursor_name(const std::string& name) const {
     throw SqlException(sqlstate::kDuplicateCursor, fmt::format("cursor \"{}\" already exists", name));
 }
 
-void PortalTable::add_cursor(const std::string& name, Cursor cursor) {
-  if (!cursor.portal->result || !retain_result(*cursor.portal))
+void PortalTable::add_cursor(const std::string& name, const std::shared_ptr<Portal>& query,
+                             const sql::CursorDetails& details) {
+  if (!query->result || !retain_result(*query))
     throw SqlException(sqlstate::kBusy,
                        "cursors and suspended portals hold their whole share of memory_limit");
-  cursor.portal->bind_number = ++bind_count_;
-  cursors_.emplace(name, std::move(cursor));
+  query->bind_number = ++bind_count_;
+  cursors_.emplace(name,
+                   Cursor{query, std::make_shared<CursorRows>(query, details.scrolling), details.is_held});
 }
 
 Cursor& PortalTable::get_cursor(std::string_view name) {
@@ -63,11 +62,14 @@ bool PortalTable::retain_results() {
 
 bool PortalTable::has_lease_contended_since(TimePoint start) const {
   const auto is_contended = [&](const std::shared_ptr<Portal>& portal) {
-    return portal && portal->result && portal->result->lease.value &&
-           portal->result->lease.value->is_contended_since(start);
+    if (!portal || !portal->result) return false;
+    const sql::StatementResult& result = *portal->result;
+    return result.stream.value ? result.stream.value->has_lease_contended_since(start)
+                               : result.lease.value && result.lease.value->is_contended_since(start);
   };
   return is_contended(unnamed_portal_) ||
-         std::ranges::any_of(named_portals_, [&](const auto& entry) { return is_contended(entry.second); });
+         std::ranges::any_of(named_portals_, [&](const auto& entry) { return is_contended(entry.second); }) ||
+         std::ranges::any_of(cursors_, [&](const auto& entry) { return is_contended(entry.second.portal); });
 }
 
 }  // namespace quorate::pgwire
