@@ -96,6 +96,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_policies", 12018, "schemaname tablename policyname permissive roles:_name cmd qual with_check"},
     {"pg_policy", 3256,
      "oid:oid polname polrelid:oid polcmd:char polpermissive:bool polroles:_oid polqual polwithcheck"},
+    {"pg_prepared_xacts", 12019, "transaction gid prepared:timestamptz owner database"},
     {"pg_proc", 1255,
      "oid:oid proname pronamespace:oid proowner:oid prolang:oid procost:float4 prorows:float4 "
      "provariadic:oid prosupport:regproc prokind:char prosecdef:bool proleakproof:bool proisstrict:bool "

@@ -14,6 +14,7 @@ void lower_enum_call(const Expression& call, const std::string& name, Schema& sc
   for (const auto& [label, position] : schema.find_enum(type.type)->positions)
     literals_by_position[position] = quote_literal(label);
   std::vector<std::string> literals;
+  literals.reserve(literals_by_position.size());
   for (auto& [position, literal] : literals_by_position) literals.push_back(std::move(literal));
   if (is_stored || cursor.get_token(0).is_any({"CREATE", "ALTER"}) || call.operands.size() != 1 ||
       literals.empty() || !Token{.text = name}.is_any({"enum_first", "enum_last", "enum_range"}))

@@ -72,6 +72,7 @@ class Inliner {
                       quote_identifier(column.name));
     }
     std::vector<std::string> parameters;
+    parameters.reserve(arguments_.size());
     for (size_t index = 0; index < arguments_.size(); ++index)
       parameters.push_back(arguments_[index] + " AS " + get_parameter_name(index));
     // As in PostgreSQL, a column of the query hides a parameter of the same name.
@@ -244,6 +245,7 @@ void lower_function_call(const Expression& call, Schema& schema, const TokenCurs
   if (!entry) return;
   Inliner inliner(*entry, schema);
   std::vector<std::string> arguments;
+  arguments.reserve(call.operands.size());
   for (const Expression& argument : call.operands) arguments.emplace_back(cursor.get_text(argument.range));
   if (!inliner.bind_arguments(std::move(arguments)) ||
       !accepts_arguments(inliner.get_function(), call.operands) || call.window != nullptr ||

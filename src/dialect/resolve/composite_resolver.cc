@@ -46,7 +46,11 @@ void Resolver::resolve_array_value(Expression& array, const Scope& scope) {
   const std::vector<Expression*> elements = get_pointers(array.operands);
   DeclaredType type = array.type.declared;
   if (const Type element_type = get_element_type(type.type); element_type != Type::kUnknown) {
-    for (Expression* element : elements) coercer_.cast_to(*element, {element_type, type.length, type.scale});
+    for (Expression* element : elements) {
+      if (get_element_type(element->get_type()) != Type::kUnknown)
+        cursor_.throw_unsupported(element->range.begin, "an array of several dimensions");
+      coercer_.cast_to(*element, {element_type, type.length, type.scale});
+    }
   } else if (elements.empty()) {
     cursor_.throw_error(array.range.begin, sqlstate::kIndeterminateDatatype,
                         "cannot determine type of empty array", "Cast it, for example ARRAY[]::integer[].");

@@ -241,6 +241,8 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
     const size_t earlier_reference_count = scope.progress.reference_count;
     resolve_expression(element, scope);
     element.reads_own_row = scope.progress.reference_count != earlier_reference_count;
+    if (get_element_type(element.get_type()) != Type::kUnknown)
+      cursor_.throw_unsupported(element.range.begin, "an array of several dimensions");
   }
   check_compared_calls(expression, constructor.operands, scope);
   std::vector<Expression*> operands = get_pointers(constructor.operands);

@@ -19,6 +19,7 @@ class PositionFinder {
       if (is_table_definition_) find_in_table_definition(index);
     }
     std::vector<ObjectPosition> positions;
+    positions.reserve(positions_.size());
     for (const auto& [index, position] : positions_) positions.push_back(position);
     return positions;
   }

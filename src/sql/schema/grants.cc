@@ -241,7 +241,7 @@ void apply_default_privileges(TransactionContext& context, int64_t first_oid) {
   std::vector<CatalogEntry> defaults = store.list_children(0, kDefaultPrivileges);
   if (defaults.empty()) return;
   // Those for all schemas come first.
-  std::ranges::stable_sort(defaults, {}, &CatalogEntry::name);
+  std::ranges::sort(defaults, {}, [](const CatalogEntry& entry) { return std::tie(entry.name, entry.oid); });
   for (CatalogEntry& object : store.list_entries()) {
     for (const CatalogEntry& entry : defaults) {
       if (object.oid < first_oid || get_object_class(object) != static_cast<ObjectKind>(entry.number) ||

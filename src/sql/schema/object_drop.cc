@@ -137,12 +137,14 @@ class Dropper {
   }
 
   void release_schema(const CatalogEntry& schema, const std::string& change) {
-    std::vector<CatalogEntry> entries = store_.list_children(0);
-    // Tables may use functions.
-    std::ranges::stable_partition(entries, [](const CatalogEntry& entry) { return entry.kind != kFunction; });
-    for (const CatalogEntry& entry : entries) {
-      if (entry.kind == kDefaultPrivileges && entry.name == schema.name) store_.remove_entry(entry);
-      if (is_schema_member(context_, entry, schema.name)) drop_dependent(change, entry.kind, entry.name);
+    const std::vector<CatalogEntry> entries = store_.list_children(0);
+    // Functions go last, since tables may use them.
+    for (const bool drops_functions : {false, true}) {
+      for (const CatalogEntry& entry : entries) {
+        if ((entry.kind == kFunction) != drops_functions) continue;
+        if (entry.kind == kDefaultPrivileges && entry.name == schema.name) store_.remove_entry(entry);
+        if (is_schema_member(context_, entry, schema.name)) drop_dependent(change, entry.kind, entry.name);
+      }
     }
   }
 

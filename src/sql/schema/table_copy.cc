@@ -56,6 +56,7 @@ std::string expand_clause(TransactionContext& context, TokenCursor& cursor, std:
   const CopiedParts parts = read_copied_parts(cursor);
   const CatalogRelation& source = *context.schema.get_catalog().find_relation(name);
   std::vector<std::string> items;
+  items.reserve(source.columns.size());
   for (const CatalogColumn& column : source.columns)
     items.push_back(format_column(context.schema, column, parts, source.entry.kind == ObjectKind::kTable));
   for (const CatalogConstraint* constraint : source.constraints) {

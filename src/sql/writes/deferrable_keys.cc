@@ -57,6 +57,7 @@ void check_reported_keys(TransactionContext& context, bool includes_deferred) {
     if (!includes_deferred && is_deferred(context.constraint_timing, *key)) return false;
     const std::string& table = context.schema.get_table_keys(index).table.name;
     std::vector<std::string> conditions;
+    conditions.reserve(key->columns.size());
     for (const std::string& column : key->columns) conditions.push_back(quote_identifier(column) + " = ?");
     const std::string query = fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1 OFFSET 1",
                                           quote_identifier(table), fmt::join(conditions, " AND "));
@@ -71,6 +72,7 @@ void check_reported_keys(TransactionContext& context, bool includes_deferred) {
 
 void check_no_duplicates(TransactionContext& context, const std::string& table, const StoredConstraint& key) {
   std::vector<std::string> conditions;
+  conditions.reserve(key.columns.size());
   for (const std::string& column : key.columns)
     conditions.push_back(quote_identifier(column) + " IS NOT NULL");
   if (!context.connection

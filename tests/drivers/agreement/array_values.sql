@@ -37,6 +37,8 @@ CREATE TABLE c (k TEXT CHECK (k = ANY ('{a,b}'))); INSERT INTO c VALUES ('c');
 
 -- expect: answer or refusal
 SELECT ARRAY[[1, 2], [3, 4]];
+SELECT ARRAY[ARRAY['a', 'b'], ARRAY['c', 'd']]::varchar[];
+SELECT 'a' = ANY (ARRAY[ARRAY['a', 'b']]::text[]);
 SELECT '{{1},{2}}'::int[];
 SELECT a [1] FROM (SELECT ARRAY[5] AS a) v;
 SELECT array_sort(ARRAY[3, NULL, 1], true), array_reverse(ARRAY[1, 2]);
