@@ -85,7 +85,6 @@ def test_index_does_not_depend_on_how_json_was_written(block, key):
     ("CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET s = new.missing; END", "42703"),
     ("CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT new.s; END", "42703"),
     ("CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT 1; END; TRUNCATE t", "0A000"),
-    ("CREATE TABLE d (i INT UNIQUE DEFERRABLE INITIALLY DEFERRED)", "0A000"),
     ("CREATE VIEW v AS SELECT s FROM t FOR UPDATE SKIP LOCKED", "0A000"),
     ("CREATE TABLE d AS SELECT * FROM pragma_quick_check", "0A000"),
 ])

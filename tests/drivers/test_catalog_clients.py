@@ -115,6 +115,16 @@ def test_dump_restores_rows_keys_and_sequences(connection_strings, start_cluster
             connection.execute("INSERT INTO audit.events (user_id) VALUES (99)")
 
 
+@pytest.mark.parametrize("selection", ["--table=users", "--table=audit.ev*", "--schema=audit",
+                                       "--exclude-table=users"])
+def test_dump_selects_the_same_tables(connection_strings, selection):
+    dumps = [subprocess.check_output([PROGRAM_DIRECTORY / "pg_dump", selection, connection_string], text=True)
+             for connection_string in connection_strings]
+    expected, actual = (sorted(line for line in dump.splitlines() if line.startswith("CREATE TABLE"))
+                        for dump in dumps)
+    assert expected and actual == expected
+
+
 @pytest.mark.parametrize("command", [r"\dt+", r"\di+", r"\dx", r"\dp", r"\du", r"\l+", r"\df+"])
 def test_psql_lists_objects(connection_strings, command):
     arguments = ["psql", "--tuples-only", "--command", command, connection_strings[1]]

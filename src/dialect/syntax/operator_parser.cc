@@ -15,6 +15,10 @@ bool is_predicate(const Expression& expression) {
          kind == kInQuery || kind == kInArray;
 }
 
+bool is_comparison_symbol(const Token& token) {
+  return token.is_any({"=", "==", "<>", "!=", "<", "<=", ">", ">="});
+}
+
 // SQLite agrees with PostgreSQL only on the precedence among the arithmetic operators, among AND, OR and NOT,
 // and on that of predicates relative to both groups.
 void mark_ambiguous_operands(Expression& parent, const TokenCursor& cursor) {
@@ -37,7 +41,7 @@ Parser::Precedence Parser::get_precedence() const {
   const Token& token = cursor_.peek_token();
   if (token.kind == TokenKind::kOperator) {
     if (token.is_any({",", ")", "(", "]", ";", ".", ":", "=>", ":="})) return kNone;
-    if (token.is_any({"=", "==", "<>", "!=", "<", "<=", ">", ">="})) return kComparison;
+    if (is_comparison_symbol(token)) return kComparison;
     if (token.is_any({"+", "-"})) return kAdditive;
     if (token.is_any({"*", "/", "%"})) return kMultiplicative;
     if (token.is("^")) return kExponent;
@@ -132,7 +136,8 @@ void Parser::parse_operator(Expression& expression, Precedence precedence) {
     rewriter_.replace_token(cursor_.get_index() - 1, "");
   }
   if (is_at_quantifier()) return parse_quantified_test(expression, symbol.text);
-  expression.kind = precedence <= kAnd ? ExpressionKind::kLogical
+  expression.kind = precedence <= kAnd             ? ExpressionKind::kLogical
+                    : is_comparison_symbol(symbol) ? ExpressionKind::kComparison
                     : symbol.is_any({"~", "!~", "~*", "!~*", "~~", "!~~", "~~*", "!~~*"})
                         ? ExpressionKind::kPattern
                         : ExpressionKind::kOperator;

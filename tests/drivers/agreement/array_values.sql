@@ -1,4 +1,5 @@
 -- expect: answer
+SELECT 1.50 OPERATOR(pg_catalog.=) 1.5, 10.0 OPERATOR(pg_catalog.<) 9 + 0.5, 1::oid OPERATOR(pg_catalog.<>) 2::oid, 'a' OPERATOR(pg_catalog.=) 'a' || 'b';
 SELECT ARRAY[1, 2, NULL], ARRAY['a b', '', 'NULL'], ARRAY[1.50, 2], ARRAY[]::int[], ARRAY['1', '2']::bigint[], ARRAY[0.1::real];
 SELECT ARRAY[id, i], ARRAY[n, 1], ARRAY[r], ARRAY[s, c], ARRAY[b], ARRAY[d], ARRAY[z], ARRAY[u], ARRAY[j], ARRAY[y], ARRAY[tm] FROM t ORDER BY id;
 SELECT (ARRAY[n, 1])[1], (ARRAY[r])[1], (ARRAY[y])[1], (ARRAY[s, 'x'])[id], (ARRAY[1, 2, 3])[id:3], (ARRAY[1, 2, 3])[:2], (ARRAY[1, 2, 3])[2:] FROM t ORDER BY id;
