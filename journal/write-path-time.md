@@ -75,3 +75,10 @@ One short run each, after the changes, with polling.
 | `starvation --rate 50000` | 76,000 entries a second, as at saturation: jobs 61%, normal 29%, low 11%. No job failed | met |
 
 `starvation` reported a longest gap of 3.2 s in one local run whose every second had acknowledgements. I did not find why.
+
+## Other work, and an idle node
+
+One run each on a busy machine, 6ef5c088 against the final code. With asyncpg, `timing drivers` had medians of 13.3 → 13.0 ms for an insert, 12.0 → 11.9 for a read, 25.1 → 25.5 for a block and 20.6 → 20.0 for a batch.
+In `timing shapes` both fell behind, so only its CPU times compare: on the master, 226 → 201 µs for `insert`, and 148 → 142 for `block-insert`. The other shapes and drivers were not timed.
+
+**An idle node of six misses its 2% of a core,** with 5.8% before and 6.0% after on that machine. `network` takes 4.0, probably for its 5 ms tick, its 10 ms sample and the pings, and `heap_reserve` 1.1 for its refill every 20 ms.
