@@ -44,8 +44,8 @@ Each change alone, by switches in one build without link-time optimization: one 
 | write-back at once, unpaced | 6.4, 19; 8.6, 26; 30, 124 | **56, 55, 37** |
 | checkpoints without pacing | 9.7, 27; 12, 32; 361, 420 | |
 
-**Deferral did not raise the peak there, and lost in all three pairs.** That disk does 49,000 random writes a second, and the node is short of CPU time. The default always ran first. On another host, one pair gave 73,000 and 72,000 at an equal
-CPU time. I have no explanation for the loss. My guesses are the first touch of the virtual machine's memory, and that a slower checkpoint means fewer of them.
+**Deferral did not raise the peak there, and lost in all three pairs.** That disk does 49,000 random writes a second, and the node is short of CPU time. The default always ran first. On another, busy host, five pairs in both orders gave, in thousands, 73 against 72,
+22 against 59, 63 against 52, 61 against 60 and 61 against 59. The run with 22 was not profiled. I have no explanation for the loss. My guesses are the first touch of the virtual machine's memory, and that a slower checkpoint means fewer of them.
 
 ## A full disk
 
