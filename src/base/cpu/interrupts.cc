@@ -28,8 +28,9 @@ std::vector<int> sort_by_interrupts(std::vector<int> cpu_numbers, std::istream& 
       total_count += count;
     }
   }
-  std::ranges::stable_sort(cpu_numbers, std::greater(), [&](int number) {
-    return counts[number] * column_cpu_numbers.size() > 2 * total_count ? counts[number] : 0;
+  std::ranges::sort(cpu_numbers, std::greater(), [&](int number) {
+    const bool is_busy = counts[number] * column_cpu_numbers.size() > 2 * total_count;
+    return std::pair(is_busy ? counts[number] : 0, -number);
   });
   return cpu_numbers;
 }
