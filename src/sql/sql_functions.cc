@@ -3,9 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <bit>
+#include <boost/endian/conversion.hpp>
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/functions/arguments.h"
+#include "dialect/types/conversion.h"
+#include "dialect/types/datetime.h"
 #include "sql/locks/lock_functions.h"
 #include "sql/schema/catalog_view.h"
 #include "sql/sequence_functions.h"
@@ -54,14 +58,33 @@ Value make_bounded_random_blob(Inputs& inputs, Value& size_argument) {
   return make_random_blob(inputs, size_argument);
 }
 
-Value make_random_uuid(Inputs& inputs) {
+// Without `time_us`, version 4, and otherwise version 7.
+Value make_random_uuid(Inputs& inputs, std::optional<int64_t> time_us = std::nullopt) {
   std::array<uint8_t, 16> bytes{};
   inputs.fill_random_bytes(bytes);
-  bytes[6] = (bytes[6] & 0x0f) | 0x40;  // Version 4.
+  if (time_us) {
+    if (*time_us < 0)
+      throw SqlException(sqlstate::kDatetimeFieldOverflow, "the time of a UUID cannot precede 1970");
+    // 48 bits of milliseconds, the version, and 12 bits of their fraction.
+    boost::endian::store_big_u64(
+        bytes.data(),
+        static_cast<uint64_t>(require_finite_time(*time_us) / 1000) << 16 | *time_us % 1000 * 4096 / 1000);
+  }
+  bytes[6] = (bytes[6] & 0x0f) | (time_us ? 0x70 : 0x40);
   bytes[8] = (bytes[8] & 0x3f) | 0x80;  // The variant of RFC 4122.
-  Value uuid = fmt::format("{:02x}", fmt::join(bytes, ""));
-  convert_value(uuid, Type::kUuid);
-  return uuid;
+  return format_uuid({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+Value make_bounded_random_integer(Inputs& inputs, std::span<Value> bounds) {
+  if (std::ranges::any_of(bounds, is_null)) return {};
+  const int64_t minimum = get_integer_argument(bounds[0]);
+  const int64_t maximum = get_integer_argument(bounds[1]);
+  if (minimum > maximum) throw_invalid_argument("lower bound must be less than or equal to upper bound");
+  std::array<uint8_t, sizeof(unsigned __int128)> bytes{};
+  inputs.fill_random_bytes(bytes);
+  const auto value_count = static_cast<unsigned __int128>(__int128{maximum} - minimum + 1);
+  return static_cast<int64_t>(minimum +
+                              static_cast<__int128>(std::bit_cast<unsigned __int128>(bytes) % value_count));
 }
 
 Value raise_null_violation(std::span<Value> arguments) {
@@ -116,6 +139,14 @@ void register_sql_functions(TransactionContext& context) {
   add_function("quorate_gen_random_bytes", 1,
                [&](auto arguments) { return make_bounded_random_blob(context.inputs, arguments[0]); });
   add_function("gen_random_uuid", 0, [&](auto) { return make_random_uuid(context.inputs); });
+  add_function("quorate_uuidv7", 1, [&](auto arguments) {
+    return is_null(arguments[0]) ? Value()
+                                 : make_random_uuid(context.inputs, get_time_argument(arguments[0]));
+  });
+  add_function("quorate_random_between", 2,
+               [&](auto arguments) { return make_bounded_random_integer(context.inputs, arguments); });
+  add_function("quorate_clock_time", 0,
+               [&](auto) { return format_timestamp(context.inputs.advance_clock_us()); });
   add_function("current_user", 0, [&](auto) { return context.user; });
   register_sequence_functions(context);
   register_lock_functions(context);

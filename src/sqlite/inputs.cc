@@ -52,6 +52,7 @@ void Inputs::end_statement() {
   is_replaying_ = false;
   statement_time_us_.reset();
   statement_generator_.reset();
+  clock_call_count_ = 0;
   replayed_sequence_values_.clear();
 }
 

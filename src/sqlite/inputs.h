@@ -29,6 +29,8 @@ class Inputs {
   int64_t get_time_us();
   // Constant within a statement, and not below get_time_us.
   int64_t get_statement_time_us();
+  // Begins at get_statement_time_us, and rises by 1 with each call.
+  int64_t advance_clock_us() { return get_statement_time_us() + clock_call_count_++; }
   // The same as far as the client's node knows, for a decision that a replay does not repeat.
   int64_t get_local_time_us();
   void fill_random_bytes(std::span<uint8_t> output);
@@ -68,6 +70,7 @@ class Inputs {
 
   Environment* environment_ = nullptr;
   uint64_t call_count_ = 0;
+  int64_t clock_call_count_ = 0;
   std::optional<int64_t> environment_time_us_;
   std::optional<int64_t> time_us_;
   std::optional<RandomGenerator> transaction_generator_;

@@ -268,7 +268,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"quorate_oid_to_name", {{kOid, kOid}}, kText, convert_oid_to_name},
       {"current_schemas", {{kBoolean}}, kTextArray, list_current_schemas},
       {"current_setting", {{kText}, {kText, kBoolean}}, kText, get_setting},
-      {"current_database",
+      {"current_database current_catalog",
        {{}},
        kText,
        [](Context context, Arguments) -> Value { return context.get_database_name(); }},

@@ -222,6 +222,13 @@ Value format_digits(Arguments arguments) {
           .ptr);
 }
 
+Value count_set_bits(Arguments arguments) {
+  int64_t bit_count = 0;
+  for (const char byte : get_bytes_argument(arguments[0]))
+    bit_count += std::popcount(static_cast<uint8_t>(byte));
+  return bit_count;
+}
+
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_md5", 1, call_strict<compute_md5>},
     {"quorate_sha224", 1, call_strict<compute_digest<EVP_sha224>>},
@@ -238,6 +245,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_decode", 2, call_strict<decode_text>},
     {"quorate_convert_to", 2, call_strict<convert_encoding<true>>},
     {"quorate_convert_from", 2, call_strict<convert_encoding<false>>},
+    {"quorate_bit_count", 1, call_strict<count_set_bits>},
     {"quorate_get_byte", 2, call_strict<access_bits<8>>},
     {"quorate_set_byte", 3, call_strict<access_bits<8>>},
     {"quorate_get_bit", 2, call_strict<access_bits<1>>},

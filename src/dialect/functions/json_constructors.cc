@@ -50,6 +50,12 @@ Value convert_typed_value(Arguments arguments) {
   return json;
 }
 
+// Takes the OID last.
+Value convert_array(Arguments arguments) {
+  std::swap(arguments[1], arguments[2]);
+  return convert_typed_value(arguments);
+}
+
 Value convert_to_jsonb(Arguments arguments) {
   const std::string& json = get_text_argument(arguments[0]);
   check_no_escaped_nul(json);
@@ -134,6 +140,7 @@ constexpr bool kUsesTimeZone = true;
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_json_value", 2, call_strict<convert_typed_value>, kUsesTimeZone},
     {"quorate_json_value", 3, call_strict<convert_typed_value>, kUsesTimeZone},
+    {"quorate_array_to_json", 3, call_strict<convert_array>, kUsesTimeZone},
     {"quorate_to_jsonb", 1, call_strict<convert_to_jsonb>},
     {"quorate_json_build_array", -1, build_container<false, Layout::kCall>},
     {"quorate_jsonb_build_array", -1, build_container<false, Layout::kJsonb>},

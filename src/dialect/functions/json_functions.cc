@@ -1,4 +1,5 @@
 // PostgreSQL's operators and functions on JSON and JSONB.
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -106,9 +107,7 @@ Value extract_path(Arguments arguments) {
 }
 
 Value get_kind_name(Arguments arguments) {
-  constexpr std::array kNames = {"null", "string", "number", "boolean", "array", "object"};
-  return kNames[static_cast<size_t>(get_json_kind(get_text_argument(arguments[0]))) -
-                static_cast<size_t>(JsonKind::kNull)];
+  return get_json_kind_name(get_json_kind(get_text_argument(arguments[0])));
 }
 
 // Lists the keys, the values or both of an array or an object.
@@ -167,6 +166,37 @@ Value get_array_length(Arguments arguments) {
   return count_elements(json);
 }
 
+// Consumes a value.
+bool has_unique_keys(JsonReader& reader) {
+  const JsonKind kind = reader.peek_kind();
+  if (!is_json_container(kind)) return !reader.read_value().empty();
+  absl::flat_hash_set<std::string> keys;
+  bool are_unique = true;
+  reader.read_container([&] {
+    if (kind == JsonKind::kObject) are_unique &= keys.insert(reader.read_key()).second;
+    are_unique &= has_unique_keys(reader);
+  });
+  return are_unique;
+}
+
+// IS JSON. Takes a text, its required kind, and whether the keys of each object must be unique.
+Value test_json(Arguments arguments) {
+  const std::string& text = get_text_argument(arguments[0]);
+  const std::string& required_kind = get_text_argument(arguments[1]);
+  try {
+    check_json(text);
+    JsonReader reader(text);
+    const JsonKind kind = reader.peek_kind();
+    return int64_t{(required_kind == "value" || required_kind == (kind == JsonKind::kArray    ? "array"
+                                                                  : kind == JsonKind::kObject ? "object"
+                                                                                              : "scalar")) &&
+                   (!get_boolean_argument(arguments[2]) || has_unique_keys(reader))};
+  } catch (const SqlException& exception) {
+    if (exception.get_error().sqlstate != sqlstate::kInvalidTextRepresentation) throw;
+    return int64_t{0};
+  }
+}
+
 // Replaces the value of each member of an object with a string of its source text.
 Value quote_members(Arguments arguments) {
   JsonReader reader(get_text_argument(arguments[0]));
@@ -212,6 +242,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_json_extract_path_text", -1, call_strict<extract_path<false, true>>},
     {"quorate_jsonb_extract_path", -1, call_strict<extract_path<true, false>>},
     {"quorate_jsonb_extract_path_text", -1, call_strict<extract_path<true, true>>},
+    {"quorate_is_json", 3, call_strict<test_json>},
     {"quorate_json_typeof", 1, call_strict<get_kind_name>},
     // Definitions that earlier releases stored call these.
     {"quorate_json_members", 1, call_strict<quote_members>},

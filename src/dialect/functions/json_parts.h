@@ -1,6 +1,7 @@
 #pragma once
 
 // What the functions on JSON share. Errors are SqlException.
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,6 +26,11 @@ std::string join_json_parts(const std::vector<JsonPart>& parts, JsonKind kind, b
 
 inline JsonKind get_json_kind(std::string_view json) {
   return JsonReader(json).peek_kind();
+}
+
+inline const char* get_json_kind_name(JsonKind kind) {
+  constexpr std::array kNames = {"null", "string", "number", "boolean", "array", "object"};
+  return kNames[static_cast<size_t>(kind) - static_cast<size_t>(JsonKind::kNull)];
 }
 
 inline bool is_json_container(JsonKind kind) {

@@ -271,6 +271,22 @@ Value format_indented(Arguments arguments) {
   return output;
 }
 
+// Like jsonb_set, but the last argument says what a NULL value means.
+Value set_nullable_value(Arguments arguments) {
+  if (is_null(arguments[0]) || is_null(arguments[1]) || is_null(arguments[3])) return {};
+  const std::string treatment = is_null(arguments[4]) ? "" : get_text_argument(arguments[4]);
+  if (!treatment.empty() && (!is_null(arguments[2]) || treatment == "use_json_null")) {
+    if (is_null(arguments[2])) arguments[2] = "null";
+    return edit_path<Edit::kReplaceOrCreate, Edit::kReplaceOrCreate, Edit::kReplace>(arguments.first(4));
+  }
+  if (treatment == "delete_key") return edit_path<Edit::kDelete>(arguments.first(2));
+  if (treatment == "return_target") return std::move(arguments[0]);
+  if (treatment == "raise_exception")
+    throw SqlException(sqlstate::kNullValueNotAllowed, "JSON value must not be null");
+  throw_invalid_argument(
+      R"(null_value_treatment must be "delete_key", "return_target", "use_json_null", or "raise_exception")");
+}
+
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_jsonb_contains", 2, call_strict<test_containment<0>>},
     {"quorate_jsonb_contained", 2, call_strict<test_containment<1>>},
@@ -283,6 +299,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_jsonb_delete_names", 2, call_strict<delete_names<true>>},
     {"quorate_jsonb_delete_element", 2, call_strict<delete_element>},
     {"quorate_jsonb_delete_path", 2, call_strict<edit_path<Edit::kDelete>>},
+    {"quorate_jsonb_set_lax", 5, set_nullable_value},
     {"quorate_jsonb_set", 3, call_strict<edit_path<Edit::kReplaceOrCreate>>},
     {"quorate_jsonb_set", 4,
      call_strict<edit_path<Edit::kReplaceOrCreate, Edit::kReplaceOrCreate, Edit::kReplace>>},

@@ -187,7 +187,8 @@ const RowFunction& get_row_function(const Value& name, size_t argument_count) {
   PackedReader::check_format(text != nullptr);
   for (const auto functions :
        {std::span<const RowFunction>(kRowFunctions), get_array_row_functions(), get_string_row_functions(),
-        get_regexp_row_functions(), get_json_row_functions(), get_time_row_functions()}) {
+        get_regexp_row_functions(), get_json_row_functions(), get_json_path_row_functions(),
+        get_time_row_functions()}) {
     for (const RowFunction& function : functions) {
       if (function.argument_count == argument_count && *text == function.name) return function;
     }

@@ -49,6 +49,7 @@ std::span<const RowFunction> get_array_row_functions();
 std::span<const RowFunction> get_string_row_functions();
 std::span<const RowFunction> get_regexp_row_functions();
 std::span<const RowFunction> get_json_row_functions();
+std::span<const RowFunction> get_json_path_row_functions();
 std::span<const RowFunction> get_time_row_functions();
 
 // Appends `values` to the argument of a scan.

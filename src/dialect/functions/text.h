@@ -39,4 +39,8 @@ char read_backslash_escape(std::string_view text, size_t& offset);
 // Likewise for \uXXXX and \UXXXXXXXX. Returns false, and does nothing, for any other escape.
 bool append_unicode_escape(std::string& output, std::string_view text, size_t& offset);
 
+// Decodes a doubled `escape`, and `escape` before XXXX or +XXXXXX. With `allows_letter_forms`, also before
+// uXXXX or UXXXXXXXX.
+std::string decode_unicode_escapes(std::string_view text, char escape, bool allows_letter_forms);
+
 }  // namespace quorate::sql

@@ -95,7 +95,7 @@ std::string format_argument(Value& argument, char conversion) {
 
 // PostgreSQL's format, with the specifiers %[position$][-][width]s, the same with I or L, and %%.
 Value format_text(Arguments arguments) {
-  static const RE2 kSpecifier(R"((?:(\d{1,9})\$)?(-*)(\d{0,9})([sIL]))");
+  static const RE2 kSpecifier(R"((?:(\d{1,9})\$)?(-*)(\*(?:\d{1,9}\$)?|\d{0,9})([sIL]))");
   if (arguments.empty() || std::holds_alternative<Null>(arguments[0])) return {};
   std::string output;
   size_t argument_index = 0;
@@ -116,11 +116,21 @@ Value format_text(Arguments arguments) {
                                .message = "format() supports only the specifiers %s, %I, %L and %%",
                                .hint = "Use printf() for specifiers such as %d and %.2f."});
     }
-    argument_index = position.empty() ? argument_index + 1 : std::stoul(position);
-    if (argument_index == 0 || argument_index >= arguments.size())
-      throw SqlException(sqlstate::kDataException,
-                         fmt::format("format() has no argument {}", argument_index));
-    std::string field = format_argument(arguments[argument_index], conversion);
+    const auto take_argument = [&](const std::string& number) -> Value& {
+      argument_index = number.empty() ? argument_index + 1 : std::stoul(number);
+      if (argument_index == 0 || argument_index >= arguments.size())
+        throw SqlException(sqlstate::kDataException,
+                           fmt::format("format() has no argument {}", argument_index));
+      return arguments[argument_index];
+    };
+    if (width.starts_with('*')) {
+      Value count = take_argument(width.substr(1));
+      convert_value(count, Type::kInt4);
+      const int64_t signed_width = is_null(count) ? 0 : get_integer_argument(count);
+      width = std::to_string(std::abs(signed_width));
+      if (signed_width < 0) flags = "-";
+    }
+    std::string field = format_argument(take_argument(position), conversion);
     const auto unpadded_size = std::ssize(field);
     if (!width.empty()) pad_with_spaces(field, std::stol(width));
     if (flags.empty()) std::ranges::rotate(field, field.begin() + unpadded_size);

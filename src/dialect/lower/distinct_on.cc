@@ -19,23 +19,75 @@ std::string format_lowered_columns(size_t count) {
   return text;
 }
 
+namespace {
+
+// A query block without ORDER BY as the subquery quorate_distinct, with further columns for keys.
+class KeyedSubquery {
+ public:
+  KeyedSubquery(const Scope& scope, const TokenCursor& cursor) : block_(*scope.block), cursor_(cursor) {
+    for (const OutputColumn& output : scope.outputs)
+      identities_.push_back(get_identity(*output.expression, cursor));
+  }
+
+  // Returns the reference to the key's column.
+  std::string add_key(Expression* key) {
+    const size_t identity = get_identity(*key, cursor_);
+    const size_t index = std::ranges::find(identities_, identity) - identities_.begin();
+    if (index == identities_.size()) {
+      identities_.push_back(identity);
+      added_items_.append(", ").append(cursor_.get_text(key->range));
+    }
+    return "quorate_distinct." + format_lowered_column(index);
+  }
+
+  std::string format_term(const std::string& column, const OrderingTerm& term) const {
+    return fmt::format("{} {}", column, cursor_.get_text({term.expression.range.end, term.range.end}));
+  }
+
+  std::string format_table() const {
+    const TokenRange items{block_.items.front().range.begin, block_.items.back().range.end};
+    return fmt::format("(SELECT {}{}{} {}) AS quorate_distinct ({})", block_.is_distinct ? "DISTINCT " : "",
+                       cursor_.get_text(items), added_items_, cursor_.get_text({items.end, block_.range.end}),
+                       format_lowered_columns(identities_.size()));
+  }
+
+ private:
+  const QueryBlock& block_;
+  const TokenCursor& cursor_;
+  std::vector<size_t> identities_;  // Of the columns.
+  std::string added_items_;
+};
+
+}  // namespace
+
+void lower_ties(const Scope& scope, std::span<Expression* const> ordering_keys, uint32_t end_index,
+                const TokenCursor& cursor) {
+  const QueryBlock& block = *scope.block;
+  KeyedSubquery subquery(scope, cursor);
+  std::vector<std::string> ordering;
+  for (size_t index = 0; index < ordering_keys.size(); ++index)
+    ordering.push_back(
+        subquery.format_term(subquery.add_key(ordering_keys[index]), block.ordering_terms[index]));
+  const std::string_view count = block.limit ? cursor.get_text(block.limit->range) : "1";
+  const std::string_view offset = block.offset ? cursor.get_text(block.offset->range) : "0";
+  if (equals_ignoring_case(count, "NULL"))
+    cursor.throw_error(block.limit->range.begin, sqlstate::kInvalidRowCountInLimitClause,
+                       "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+  restart_translation(
+      cursor,
+      {{{block.range.begin, end_index},
+        fmt::format(
+            R"(SELECT {0} FROM (SELECT *, rank() OVER (ORDER BY {1}) AS quorate_rank FROM {2}) AS quorate_distinct )"
+            R"(WHERE "?is_within_limit"(quorate_rank - coalesce(CAST({4} AS bigint), 0), CAST({3} AS bigint)) ORDER BY {1} OFFSET {4})",
+            format_renamed_columns(scope.outputs), fmt::join(ordering, ", "), subquery.format_table(), count,
+            offset)}});
+}
+
 void lower_distinct_on(const Scope& scope, std::span<Expression* const> distinct_keys,
                        std::span<Expression* const> ordering_keys, const TokenCursor& cursor) {
   const QueryBlock& block = *scope.block;
-  std::vector<size_t> identities;  // Of the inner query's columns.
-  identities.reserve(scope.outputs.size());
-  for (const OutputColumn& output : scope.outputs)
-    identities.push_back(get_identity(*output.expression, cursor));
-  std::string added_items;
-  const auto add_column = [&](Expression* key) {
-    const size_t identity = get_identity(*key, cursor);
-    const size_t index = std::ranges::find(identities, identity) - identities.begin();
-    if (index == identities.size()) {
-      identities.push_back(identity);
-      added_items.append(", ").append(cursor.get_text(key->range));
-    }
-    return "quorate_distinct." + format_lowered_column(index);
-  };
+  KeyedSubquery subquery(scope, cursor);
+  const auto add_column = [&](Expression* key) { return subquery.add_key(key); };
   std::vector<std::string> partition;
   std::ranges::transform(distinct_keys, std::back_inserter(partition), add_column);
   std::set<std::string> unsorted_keys(partition.begin(), partition.end());
@@ -49,21 +101,18 @@ void lower_distinct_on(const Scope& scope, std::span<Expression* const> distinct
       cursor.throw_error(term.range.begin, sqlstate::kInvalidColumnReference,
                          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     unsorted_keys.erase(column);
-    ordering.push_back(
-        fmt::format("{} {}", column, cursor.get_text({term.expression.range.end, term.range.end})));
+    ordering.push_back(subquery.format_term(column, term));
   }
   std::ranges::copy_if(partition, std::back_inserter(ordering),
                        [&](const std::string& column) { return unsorted_keys.erase(column) != 0; });
   // Without ORDER BY, PostgreSQL returns the rows in the order of the keys, and applications rely on it.
   const std::string inner_ordering =
       ordering_keys.empty() ? fmt::format(" ORDER BY {}", fmt::join(ordering, ", ")) : "";
-  const TokenRange items{block.items.front().range.begin, block.items.back().range.end};
   std::string text = fmt::format(
-      "SELECT {} FROM (SELECT *, row_number() OVER (PARTITION BY {} ORDER BY {}) AS quorate_rank FROM "
-      "(SELECT {}{} {}) AS quorate_distinct ({}){}) AS quorate_distinct WHERE quorate_rank = 1",
+      "SELECT {} FROM (SELECT *, row_number() OVER (PARTITION BY {} ORDER BY {}) AS quorate_rank FROM {}{}) "
+      "AS quorate_distinct WHERE quorate_rank = 1",
       format_renamed_columns(scope.outputs), fmt::join(partition, ", "), fmt::join(ordering, ", "),
-      cursor.get_text(items), added_items, cursor.get_text({items.end, block.range.end}),
-      format_lowered_columns(identities.size()), inner_ordering);
+      subquery.format_table(), inner_ordering);
   if (ordering_keys.empty()) restart_translation(cursor, {{block.range, text}});
   text += fmt::format(" ORDER BY {}", fmt::join(ordering, ", "));
   restart_translation(cursor, {{{block.range.begin, block.ordering_terms.back().range.end}, text}});

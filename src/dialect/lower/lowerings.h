@@ -15,6 +15,10 @@ namespace quorate::sql {
 [[noreturn]] void lower_distinct_on(const Scope& scope, std::span<Expression* const> distinct_keys,
                                     std::span<Expression* const> ordering_keys, const TokenCursor& cursor);
 
+// FETCH ... WITH TIES becomes a filter on rank(). `end_index` is that of the token after the query.
+[[noreturn]] void lower_ties(const Scope& scope, std::span<Expression* const> ordering_keys,
+                             uint32_t end_index, const TokenCursor& cursor);
+
 // ROLLUP, CUBE and GROUPING SETS become a UNION ALL with one grouped query for each set. `keys` are the
 // resolved terms of GROUP BY. `has_own_ordering` is false for an operand of a set operation.
 [[noreturn]] void lower_grouping_sets(const Scope& scope, std::span<Expression* const> keys,

@@ -16,10 +16,9 @@ class SetReturningCalls {
   bool collect_calls(Expression& expression) {
     has_window_call_ |= expression.window != nullptr;
     bool has_call = false;
+    const std::string name = get_function_name(expression);
+    if (name == "?field" && collect_field(expression)) return true;
     for (Expression* child : list_children(expression)) has_call |= collect_calls(*child);
-    const bool is_function = expression.kind == ExpressionKind::kFunction;
-    const std::string name =
-        is_function ? to_lower(unquote_token(cursor_.get_token(expression.token_index))) : "";
     const bool is_conditional = expression.kind == ExpressionKind::kSearchedCase ||
                                 expression.kind == ExpressionKind::kSimpleCase || name == "coalesce";
     if (has_call && is_conditional)
@@ -31,13 +30,7 @@ class SetReturningCalls {
       cursor_.throw_unsupported(expression.token_index,
                                 fmt::format("{} with several result columns in a select list", name),
                                 "Move it into the FROM clause.");
-    const std::string_view text = cursor_.get_text(expression.range);
-    const size_t index = std::ranges::find(calls_, text) - calls_.begin();
-    if (index == calls_.size()) {
-      calls_.push_back(text);
-      column_names_.push_back(fmt::format("{}{}{}", name, kSetColumnSeparator, index));
-    }
-    edits_.push_back({expression.range, quote_identifier(column_names_[index])});
+    edits_.push_back({expression.range, add_call(expression, {name}, name)});
     return true;
   }
 
@@ -56,6 +49,40 @@ class SetReturningCalls {
   }
 
  private:
+  std::string get_function_name(const Expression& expression) const {
+    return expression.kind == ExpressionKind::kFunction
+               ? to_lower(unquote_token(cursor_.get_token(expression.token_index)))
+               : "";
+  }
+
+  // Returns the reference to `column` of the `columns` of `call`.
+  std::string add_call(const Expression& call, const std::vector<std::string_view>& columns,
+                       std::string_view column) {
+    const std::string_view text = cursor_.get_text(call.range);
+    const size_t index = std::ranges::find(calls_, text) - calls_.begin();
+    if (index == calls_.size()) {
+      calls_.push_back(text);
+      for (const std::string_view name : columns)
+        column_names_.push_back(fmt::format("{}{}{}", name, kSetColumnSeparator, index));
+    }
+    return quote_identifier(fmt::format("{}{}{}", column, kSetColumnSeparator, index));
+  }
+
+  // Returns false unless `selection` is a column of a set-returning call with several.
+  bool collect_field(Expression& selection) {
+    Expression& call = skip_parentheses(selection.operands.front());
+    if (call.row_signature == nullptr || call.row_signature->columns.size() < 2) return false;
+    bool has_call = false;
+    for (Expression& argument : call.operands) has_call |= collect_calls(argument);
+    if (has_call) return true;
+    std::vector<std::string_view> columns;
+    for (const auto& [name, type] : call.row_signature->columns) columns.push_back(name);
+    edits_.push_back(
+        {selection.range,
+         add_call(call, columns, unquote_token(cursor_.get_token(selection.operands.back().token_index)))});
+    return true;
+  }
+
   const TokenCursor& cursor_;
   std::vector<std::string_view> calls_;
   std::vector<std::string> column_names_;

@@ -34,6 +34,7 @@ std::vector<Type> list_argument_types(const Expression& call, bool are_loose_val
 std::string describe_call(const Expression& call, std::string_view name) {
   std::vector<std::string> types;
   std::ranges::transform(call.operands, std::back_inserter(types), describe_type);
+  if (consume_prefix(name, "?variadic:")) types.back().insert(0, "VARIADIC ");
   if (call.kind == ExpressionKind::kFunction && name.starts_with(kLoweredCallPrefix))
     return fmt::format("operation {}({})", name.substr(1), fmt::join(types, ", "));
   if (call.kind == ExpressionKind::kFunction)
@@ -139,6 +140,7 @@ bool accepts_scale_argument(const Expression& call, const Signature& signature) 
 
 void Resolver::resolve_call(Expression& call, const Scope& scope) {
   std::string name = to_lower(get_name(call));
+  if (name == "?field" && call.operands.size() == 2) lower_field_selection(call, scope);
   if (!call.is_table_function && has_signature_trait(name, kReturnsRows)) {
     const Clause clause = scope.progress.clause;
     if (scope.block == nullptr ||
@@ -226,7 +228,10 @@ const Signature& Resolver::choose_signature(const Expression& call, const std::s
                         overloads.empty() ? "Quorate has only some of PostgreSQL's functions and operators."
                                           : "Cast the arguments.");
   }
-  if (best.size() > 1) {
+  // PostgreSQL also has these for geometric types and ranges.
+  const bool is_ambiguous = is_operator && Token{.text = name}.is_any({"?|", "@>", "<@", "@@"}) &&
+                            std::ranges::all_of(call.operands, &Expression::is_flexible);
+  if (best.size() > 1 || is_ambiguous) {
     cursor_.throw_error(call.token_index, sqlstate::kAmbiguousFunction,
                         describe_call(call, name) + " is not unique", "Cast the arguments.");
   }
@@ -404,6 +409,25 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
   } else if (name.starts_with("enum_") && !call.operands.empty() &&
              is_enum_type(call.operands.back().get_type())) {
     lower_enum_call(call, name, context_.schema, is_stored_, cursor_);
+  } else if (const Signature* signature =
+                 name == "?field" ? skip_parentheses(call.operands.front()).row_signature : nullptr;
+             signature != nullptr && signature->columns.size() > 1) {
+    // lower_set_returning_items replaces the call.
+    const std::string field = unquote_token(cursor_.get_token(call.operands.back().token_index));
+    const auto column =
+        std::ranges::find(signature->columns, field, &std::pair<std::string_view, Type>::first);
+    if (column == signature->columns.end())
+      cursor_.throw_error(call.token_index, sqlstate::kUndefinedColumn,
+                          "the record has no field " + quote_for_message(field));
+    call.type = {{column->second}};
+  } else if (name == "pg_typeof" && call.operands.size() == 1) {
+    const Expression& operand = call.operands.front();
+    coercer_.refuse_untyped_parameter(operand);
+    if (operand.is_flexible)
+      cursor_.throw_unsupported(call.token_index, "pg_typeof of a literal without a type");
+    rewrite_call(call, fmt::format("iif(({{0}}) IS NULL, {0}, {0})", get_type_oid(operand.get_type())),
+                 rewriter_);
+    call.type = {.declared = {kRegType}, .is_not_null = true};
   } else if (name == "grouping" && !call.operands.empty() && call.operands.size() < 32) {
     // lower_grouping_sets replaces the call unless GROUP BY is a plain list.
     call.type = {choose_declared_type(kInt4, {})};

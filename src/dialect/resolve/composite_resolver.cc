@@ -5,6 +5,7 @@
 #include "dialect/catalog/enums.h"
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/signatures/overloads.h"
 #include "dialect/syntax/statement.h"
 #include "dialect/types/conversion.h"
 
@@ -45,6 +46,9 @@ void Resolver::resolve_array_value(Expression& array, const Scope& scope) {
   resolve_expressions(array.operands, scope);
   const std::vector<Expression*> elements = get_pointers(array.operands);
   DeclaredType type = array.type.declared;
+  if (elements.empty() && is_vector_type(type.type))
+    cursor_.throw_error(array.range.begin, sqlstate::kDatatypeMismatch,
+                        "an empty array is not a valid " + format_type_name(type));
   if (const Type element_type = get_element_type(type.type); element_type != Type::kUnknown) {
     for (Expression* element : elements) coercer_.cast_to(*element, {element_type, type.length, type.scale});
   } else if (elements.empty()) {
@@ -91,6 +95,32 @@ void Resolver::expand_row_stars(std::span<const Expression> fields, const Scope&
 void Resolver::resolve_row_fields(std::span<Expression> fields, const Scope& scope) {
   expand_row_stars(fields, scope);
   for (Expression& field : fields) resolve_expression(field, scope);
+}
+
+// Lowers "(table).column" and the same with a star, and a star after a set-returning call. `call` is one of
+// ?field.
+void Resolver::lower_field_selection(const Expression& call, const Scope& scope) {
+  const Expression& record = skip_parentheses(call.operands.front());
+  const std::string field = unquote_token(cursor_.get_token(call.operands.back().token_index));
+  if (record.kind == ExpressionKind::kColumn &&
+      (get_name(record) == "*" ||
+       (get_qualifier(record).empty() && scope.find_column("", get_name(record)).column == nullptr))) {
+    const std::string_view table =
+        cursor_.get_text({record.range.begin, record.range.end - (get_name(record) == "*" ? 2 : 0)});
+    restart_translation(
+        cursor_, {{call.range, fmt::format("{}.{}", table, field == "*" ? field : quote_identifier(field))}});
+  }
+  if (field != "*") return;
+  const Signatures signatures =
+      record.kind == ExpressionKind::kFunction ? find_signatures(to_lower(get_name(record))) : Signatures();
+  const auto is_item = [&](const ResultItem& item) { return item.expression && &*item.expression == &call; };
+  if (signatures.empty() || signatures.front()->columns.size() < 2 || scope.block == nullptr ||
+      std::ranges::none_of(scope.block->items, is_item))
+    cursor_.throw_unsupported(call.range.begin, "selecting all fields of this record");
+  std::vector<std::string> items;
+  for (const auto& [name, type] : signatures.front()->columns)
+    items.push_back(fmt::format("({}).{}", cursor_.get_text(record.range), name));
+  restart_translation(cursor_, {{call.range, fmt::to_string(fmt::join(items, ", "))}});
 }
 
 void Resolver::resolve_record_value(Expression& row, const Scope& scope) {

@@ -104,6 +104,8 @@ void Coercer::fold_constant(Expression& expression, const DeclaredType& target, 
     const Type source = expression.get_type();
     if (context == CastContext::kAssignment) {
       assign_value(value, source, target, get_session_time_zone());
+    } else if (source == kJsonb && value == Value("null") && target.type == kNumeric) {
+      value = Null();
     } else if (target != DeclaredType{kNumeric} || source == kFloat4) {
       cast_value(value, source, target, get_session_time_zone());
     }

@@ -8,6 +8,7 @@
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/lowering.h"
+#include "dialect/syntax/string_forms.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -49,6 +50,7 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
     const std::optional<CatalogEntry> entry = context.schema.find_catalog_entry({ObjectKind::kEnum}, name);
     return entry ? static_cast<Type>(entry->oid) : Type::kUnknown;
   });
+  if (has_strict_typing()) lower_string_forms(cursor_);
   parser_.allow_keyword_names();
   if (!has_strict_typing()) cursor_.set_type_names(TypeNames::kSqlite);
   if (context.procedure != nullptr) cursor_.set_type_names(context.procedure->type_names);
@@ -243,19 +245,36 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
   if ((qualifier.empty() || name == "*") &&
       resolve_whole_row(expression, qualifier.empty() ? name : qualifier, scope))
     return;
+  if (const Token& word = cursor_.get_token(expression.token_index);
+      qualifier.empty() && word.is_any({"USER", "CURRENT_ROLE", "CURRENT_CATALOG"}))
+    restart_translation(cursor_, {{expression.range, fmt::format(R"("{}"())", to_lower(word.text))}});
   if (resolve_update_marker(expression, scope)) return;
   const Source* source = qualifier.empty() ? nullptr : scope.find_source(qualifier);
   if (!qualifier.empty() && source == nullptr) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedTable,
                         "missing FROM-clause entry for table " + quote_for_message(qualifier));
   }
-  if (!Token{.text = name}.is_any({"rowid", "oid", "_rowid_"})) {
+  const bool is_ctid = name == "ctid";
+  if (!is_ctid && !Token{.text = name}.is_any({"rowid", "oid", "_rowid_"})) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedColumn,
                         fmt::format("column {} does not exist", quote_for_message(name)));
   }
+  if (is_ctid) return resolve_row_position(expression, source, scope);
   if (source != nullptr && !source->sql_name.empty())
     rewriter_.replace_range(expression.range, quote_identifier(source->sql_name) + "." + name);
   expression.type = {.declared = kIntegerType};
+}
+
+// PostgreSQL's ctid tells equal rows apart, as the rowid does. Only that use is supported, since their values
+// differ.
+void Resolver::resolve_row_position(Expression& reference, const Source* source, const Scope& scope) {
+  const bool is_returned = scope.progress.clause == Clause::kItems && scope.parent->parent->parent == nullptr;
+  if (is_returned || cursor_.get_token(reference.range.end).is("::") ||
+      (scope.block == nullptr && scope.progress.clause != Clause::kWhere))
+    cursor_.throw_unsupported(reference.range.begin, "returning or converting ctid", "Use the primary key.");
+  rewriter_.replace_range(
+      reference.range, (source != nullptr ? quote_identifier(source->get_sql_name()) + "." : "") + "_rowid_");
+  reference.type = {{Type::kInt8}};
 }
 
 void Resolver::resolve_collation(Expression& expression, const Scope& scope) {

@@ -143,11 +143,19 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
     source.columns = table.is_lateral ? resolve_lateral_query(table, scope)
                                       : resolve_query(*table.query, *scope.parent, {.is_table = true});
     if (source.name.empty()) source.name = fmt::format("quorate_query_{}", table.query->range.begin);
+  } else if (!table.row_type_name.empty()) {
+    lower_populated_record(table);
   } else if (!table.calls.empty()) {
     source.columns = resolve_function_table(table, scope);
   } else {
     source.columns = resolve_table_name(table, scope);
     source.qualified_name = get_qualified_name(table, scope);
+    const Table* definition =
+        scope.has_common_table(table.name) ? nullptr : context_.schema.find_table(table.name);
+    source.has_rowid = definition != nullptr && definition->view_sql.empty() && table.arguments.empty() &&
+                       changed_rows_.empty() &&
+                       std::ranges::none_of(definition->columns, &TableColumn::is_key) &&
+                       find_by_name(definition->columns, "_rowid_") == nullptr;
   }
   scope.progress.has_eager_effect |= table.join == nullptr &&
                                      call_counts_.count_effects() != earlier_effect_count &&

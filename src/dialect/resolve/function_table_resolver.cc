@@ -2,6 +2,7 @@
 // SQLite evaluates for each row of the tables that it refers to.
 #include <fmt/format.h>
 
+#include "dialect/catalog/enums.h"
 #include "dialect/functions/row_functions.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
@@ -83,6 +84,24 @@ ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Sc
     columns.back().is_hidden = true;
   }
   return columns;
+}
+
+void Resolver::lower_populated_record(const TableReference& table) {
+  const Table* definition = context_.schema.find_table(table.row_type_name);
+  if (definition == nullptr)
+    cursor_.throw_error(table.name_range.begin + 4, make_unknown_type_error(table.row_type_name));
+  if (!table.column_names.empty())
+    cursor_.throw_unsupported(table.alias_range.begin, "a list of column names after " + table.name);
+  std::vector<std::string> columns;
+  for (const ResolvedColumn& column : get_columns(*definition)) {
+    if (column.is_hidden) continue;
+    const std::string type = format_written_type(context_.schema, column.type.declared);
+
+    columns.push_back(quote_identifier(column.name) + " " + (type.empty() ? "text" : type));
+  }
+  lower_populated_call(
+      table, fmt::format(" AS {} ({})", quote_identifier(table.get_visible_name()), fmt::join(columns, ", ")),
+      cursor_);
 }
 
 ResolvedColumns Resolver::resolve_lateral_query(TableReference& table, const Scope& scope) {

@@ -17,6 +17,8 @@ void allow_nulls(std::span<Source> sources) {
       column.type.is_not_null = false;
       column.folding = Folding::kNone;
     }
+    if (source.presence_test.empty() && source.has_rowid)
+      source.presence_test = quote_identifier(source.get_sql_name()) + "._rowid_ IS NOT NULL";
   }
 }
 

@@ -132,6 +132,8 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   unify_columns(query, use, result);
   if (is_recursive) check_recursive_types(query, *use.common_table->columns, result.columns, context_);
   QueryBlock& last = query.blocks.back();
+  if (last.keeps_ties)
+    cursor_.throw_unsupported(last.range.begin, "WITH TIES after VALUES", "Use a subquery.");
   if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result);
   write_parts(result.parts, use.is_table || !result.locked_tables.empty() ? &result.columns : nullptr);
   resolve_limits(last, query_scope);
@@ -182,6 +184,13 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
     cursor_.throw_unsupported(block.range.begin,
                               "FOR UPDATE or FOR SHARE with DISTINCT ON, grouping sets or a set-returning "
                               "function in the select list");
+  if (query.blocks.back().keeps_ties) {
+    if (ordering_keys.empty() || !query.locking_clauses.empty() || !distinct_keys.empty())
+      cursor_.throw_unsupported(block.range.begin,
+                                "WITH TIES beside a set operation, DISTINCT ON or FOR UPDATE",
+                                "Use a subquery.");
+    lower_ties(scope, ordering_keys, query.range.end, cursor_);
+  }
   if (!distinct_keys.empty()) lower_distinct_on(scope, distinct_keys, ordering_keys, cursor_);
   clause = Clause::kGroupBy;
   std::vector<Expression*> keys;

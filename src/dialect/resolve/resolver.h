@@ -142,6 +142,7 @@ class Resolver {
   void resolve_column(Expression& expression, const Scope& scope);
   void refer_to_column(Expression& reference, const ColumnMatch& match);
   void resolve_sqlite_name(Expression& expression, const Scope& scope);
+  void resolve_row_position(Expression& reference, const Source* source, const Scope& scope);
   void resolve_collation(Expression& expression, const Scope& scope);
   bool is_sqlite_cast(const Expression& cast) const;
   void resolve_cast(Expression& expression, const Scope& scope);
@@ -164,6 +165,7 @@ class Resolver {
   void resolve_array_value(Expression& array, const Scope& scope);
   void expand_row_stars(std::span<const Expression> fields, const Scope& scope);
   void resolve_row_fields(std::span<Expression> fields, const Scope& scope);
+  void lower_field_selection(const Expression& call, const Scope& scope);
   void resolve_record_value(Expression& row, const Scope& scope);
   bool resolve_whole_row(Expression& reference, std::string_view table_name, const Scope& scope);
 
@@ -186,6 +188,7 @@ class Resolver {
 
   // function_table_resolver.cc
   ResolvedColumns resolve_function_table(TableReference& table, const Scope& scope);
+  [[noreturn]] void lower_populated_record(const TableReference& table);
   ResolvedColumns resolve_lateral_query(TableReference& table, const Scope& scope);
 
   // pairwise_comparison.cc

@@ -41,6 +41,7 @@ struct Source {
   std::string sql_name;           // Its name in the translation, if that differs.
   bool is_joined = false;         // An item of UPDATE's FROM clause, as RETURNING sees it.
   bool is_null_extended = false;  // An outer join can replace its row with NULLs.
+  bool has_rowid = false;         // Set only for a table without a primary key.
   std::string presence_test;      // If so, and if there is one: a condition that holds only for its own rows.
   std::string qualified_name;     // "schema.name", if it is a table without an alias.
 

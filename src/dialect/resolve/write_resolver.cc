@@ -200,6 +200,10 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   context_.has_index_predicate |= write.has_index_predicate;
 
   Scope scope{.parent = &statement_scope, .sources = {target}};
+  if (!write.assignments.empty() && write.has_upsert && has_strict_typing() &&
+      equals_ignoring_case(target.name, "excluded"))
+    cursor_.throw_unsupported(write.target.name_range.begin, "DO UPDATE in a table named excluded",
+                              "Give the table an alias.");
   if (write.has_upsert) scope.sources.push_back({"excluded", target.columns, true});
   resolve_tables(write.block, scope);
   scope.progress.clause = Clause::kWhere;

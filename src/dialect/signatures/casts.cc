@@ -28,6 +28,8 @@ constexpr auto kCastRules = std::to_array<CastRule>({
     {{kInt4, kInt8, kNumeric, kFloat4, kFloat8}, {kInt2, kInt4, kInt8, kNumeric, kFloat4}, kAssignment},
     {{kOid}, {kInt4, kInt8}, kAssignment},
     {{kInt4, kBoolean}, {kInt4, kBoolean}, kExplicit},
+    {{kInt2, kInt4, kInt8}, {kBytea}, kExplicit},
+    {{kBytea}, {kInt2, kInt4, kInt8}, kExplicit},
     {{kDate, kTimestamp}, {kTimestamp, kTimestampTz}, kImplicit},
     {{kTimestamp, kTimestampTz}, {kDate, kTime, kTimestamp}, kAssignment},
     {{kTime}, {kInterval}, kImplicit},

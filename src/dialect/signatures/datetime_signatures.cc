@@ -124,6 +124,7 @@ std::vector<Signature> list_datetime_signatures() {
       {"extract", {kText, kTimestamp}, kNumeric, "quorate_extract"},
       {"extract", {kText, kTimestampTz}, kNumeric, "quorate_local_extract"},
       {"now current_timestamp transaction_timestamp", {}, kTimestampTz, "now()"},
+
       {"statement_timestamp", {}, kTimestampTz, "quorate_statement_time()"},
       {"current_timestamp", {kInt4}, kTimestampTz, "quorate_cast(now(), 1184, 1184, -1, {0})"},
       {"localtimestamp", {kInt4}, kTimestamp, "quorate_local_cast(now(), 1184, 1114, -1, {0})"},

@@ -15,7 +15,7 @@ std::vector<Signature> list_json_signatures() {
             .columns = std::move(columns)};
   };
   constexpr uint32_t kAccumulated = kAggregate | kHasWindowVariant;
-  return {
+  std::vector<Signature> signatures = {
       {"->", {kJson, kText}, kJson, "quorate_json_get"},
       {"->", {kJson, kInt4}, kJson, "quorate_json_get"},
       {"->", {kJsonb, kText}, kJsonb, "quorate_jsonb_get"},
@@ -62,6 +62,21 @@ std::vector<Signature> list_json_signatures() {
       {"row_to_json", {kRecord}, kJson, "quorate_json_value({0}, 2249)"},
       {"row_to_json", {kRecord, kBoolean}, kJson, "quorate_json_value({0}, 2249, {1})"},
       {"array_to_json", {kAnyArray}, kJson, "quorate_json_value", kPassesType},
+      {"array_to_json", {kAnyArray, kBoolean}, kJson, "quorate_array_to_json", kPassesType},
+      {"jsonb_set_lax",
+       {kJsonb, kTextArray, kJsonb},
+       kJsonb,
+       "quorate_jsonb_set_lax({0}, {1}, {2}, 1, 'use_json_null')"},
+      {"jsonb_set_lax",
+       {kJsonb, kTextArray, kJsonb, kBoolean},
+       kJsonb,
+       "quorate_jsonb_set_lax({0}, {1}, {2}, {3}, 'use_json_null')"},
+      {"jsonb_set_lax", {kJsonb, kTextArray, kJsonb, kBoolean, kText}, kJsonb, kPrefixedName},
+      {"?is_json", {kText, kText, kBoolean}, kBoolean, "quorate_is_json"},
+      {"?is_json", {kJson, kText, kBoolean}, kBoolean, "quorate_is_json"},
+      {"?is_json", {kJsonb, kText, kBoolean}, kBoolean, "quorate_is_json({0}, {1}, 0)"},
+      {"@?", {kJsonb, kText}, kBoolean, "quorate_jsonb_path_exists({0}, {1}, char(123, 125), 1)"},
+      {"@@", {kJsonb, kText}, kBoolean, "quorate_jsonb_path_match({0}, {1}, char(123, 125), 1)"},
       {"json_build_array json_build_object", {}, kJson, kPrefixedName},
       {"json_build_array json_build_object", {kAsJson}, kJson, kPrefixedName, kVariadic},
       {"jsonb_build_array jsonb_build_object", {}, kJsonb, kPrefixedName},
@@ -100,6 +115,17 @@ std::vector<Signature> list_json_signatures() {
       {"json_type", {kAny}, kText, "", kVariadic | kSqlite},
       {"json_array_length json_valid", {kAny}, kInt4, "", kVariadic | kSqlite},
   };
+  // A jsonpath is text here.
+  for (const std::vector<Type>& parameters :
+       {std::vector{kJsonb, kText}, {kJsonb, kText, kJsonb}, {kJsonb, kText, kJsonb, kBoolean}}) {
+    constexpr std::array kQueries = {"jsonb_path_query, '{}', 0", "jsonb_path_query, 0", "jsonb_path_query"};
+    signatures.insert(
+        signatures.end(),
+        {{"jsonb_path_exists jsonb_path_match", parameters, kBoolean, kPrefixedName},
+         {"jsonb_path_query_array jsonb_path_query_first", parameters, kJsonb, kPrefixedName},
+         {"jsonb_path_query", parameters, kJsonb, kQueries[parameters.size() - 2], kReturnsRows}});
+  }
+  return signatures;
 }
 
 }  // namespace quorate::sql

@@ -56,6 +56,8 @@ std::vector<Signature> list_text_signatures() {
       {"quote_literal", {kAsText}, kText, "nullif(quorate_format('%L', {0}), 'NULL')"},
       {"quote_nullable", {kAsText}, kText, "quorate_format('%L', {0})"},
       {"num_nulls num_nonnulls", {kAsText}, kInt4, kPrefixedName, kVariadic},
+      {"unistr", {kText}, kText, kPrefixedName},
+      {"bit_count", {kBytea}, kInt8, kPrefixedName},
       {"similar_to_escape", {kText}, kText, kPrefixedName},
       {"similar_to_escape", {kText, kText}, kText, kPrefixedName},
       {"length", {kBytea}, kInt4},

@@ -11,7 +11,9 @@ Volatility get_function_volatility(std::string_view name) {
     return Volatility::kEffect;
   if (name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_")) return Volatility::kValue;
   return token.is_any({"random", "quorate_random", "randomblob", "gen_random_uuid", "uuid_generate_v4",
-                       "gen_random_bytes", "quorate_gen_random_bytes", "nextval", "quorate_nextval", "fail"})
+                       "uuidv4", "uuidv7", "quorate_uuidv7", "clock_timestamp", "quorate_clock_time",
+                       "quorate_random_between", "gen_random_bytes", "quorate_gen_random_bytes", "nextval",
+                       "quorate_nextval", "fail"})
              ? Volatility::kValue
              : Volatility::kNone;
 }

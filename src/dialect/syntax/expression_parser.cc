@@ -136,6 +136,8 @@ std::string Parser::parse_cast_type(Expression& expression) {
   const bool names_sequence = cursor_.get_token(expression.range.begin - 2).is_any({"nextval", "setval"});
   if (names_sequence && cursor_.accept_token("REGCLASS")) {
     expression.type.declared = {Type::kText};
+  } else if (cursor_.accept_token("JSONPATH")) {
+    expression.type.declared = {Type::kText};
   } else if (cursor_.accept_token("INTERVAL")) {
     expression.type.declared = {cursor_.accept_sequence({"[", "]"}) ? Type::kIntervalArray : Type::kInterval};
     return parse_interval_modifiers();
@@ -166,9 +168,9 @@ void Parser::parse_primary(Expression& expression) {
     parse_parenthesized(expression);
     if (const std::string_view record = cursor_.get_text(cursor_.get_range_from(expression.range.begin));
         cursor_.accept_token(".")) {
-      refuse_keywords({"*"});
       add_lowering(expression.range.begin,
-                   fmt::format(R"("?field"({}, {}))", record, quote_literal(cursor_.read_name())));
+                   fmt::format(R"("?field"({}, {}))", record,
+                               cursor_.accept_token("*") ? "'*'" : quote_literal(cursor_.read_name())));
     }
   } else if (token.is("?")) {
     cursor_.throw_error(cursor_.get_index(), sqlstate::kSyntaxError,
@@ -268,8 +270,7 @@ void Parser::parse_name(Expression& expression) {
     rewriter_.erase_range(cursor_.get_range_from(begin));
   }
   if (!is_at_name()) cursor_.throw_syntax_error();
-  if (!cursor_.peek_token(1).is_any({",", ")", "."}) && cursor_.get_token(begin - 1).is_any({"(", ","}))
-    refuse_keywords({"VARIADIC"});
+
   const Token& name = cursor_.read_token();
   while (cursor_.accept_token(".") && !cursor_.accept_token("*")) cursor_.read_name();
   expression.token_index = cursor_.get_index() - 1;
@@ -297,8 +298,16 @@ void Parser::parse_call(Expression& expression) {
   }
   expression.is_distinct = !cursor_.accept_token("ALL") && cursor_.accept_token("DISTINCT");
 
-  if (!(name.is_any({"count", R"("count")"}) && cursor_.accept_token("*")) && !cursor_.peek_token().is(")"))
-    parse_expressions(expression.operands);
+  if (!(name.is_any({"count", R"("count")"}) && cursor_.accept_token("*")) && !cursor_.peek_token().is(")")) {
+    do {
+      const bool is_variadic =
+          !cursor_.peek_token(1).is_any({",", ")", "."}) && cursor_.accept_token("VARIADIC");
+      expression.operands.push_back(parse_expression());
+      if (!is_variadic) continue;
+      cursor_.expect_token(")");
+      return lower_variadic_call(expression);
+    } while (cursor_.accept_token(","));
+  }
   if (cursor_.peek_token().is_any({"=>", ":="}))
     cursor_.throw_unsupported(cursor_.get_index(), fmt::format("a named argument of {}", name.text));
   if (!expression.operands.empty() && cursor_.accept_sequence({"ORDER", "BY"}))

@@ -134,6 +134,19 @@ void Parser::parse_function_table(TableReference& table) {
   if (cursor_.accept_sequence({"ROWS", "FROM"})) {
     table.calls = parse_argument_list();
     if (table.calls.empty()) cursor_.throw_syntax_error();
+  } else if (cursor_.peek_token().is_any({"json_populate_record", "jsonb_populate_record",
+                                          "json_populate_recordset", "jsonb_populate_recordset"}) &&
+             cursor_.peek_token(2).is("NULL") && cursor_.peek_token(3).is("::")) {
+    table.name = cursor_.read_name();
+    cursor_.accept_sequence({"(", "NULL", "::"});
+    table.row_type_name = parse_table_name().name;
+    cursor_.expect_token(",");
+    table.calls.push_back(parse_expression());
+    cursor_.expect_token(")");
+    table.name_range = cursor_.get_range_from(begin);
+    // The type record needs a list of columns, as json_to_record does.
+    if (table.row_type_name == "record") lower_populated_call(table, "", cursor_);
+    return;
   } else {
     table.calls.push_back(parse_prefix());
   }

@@ -141,14 +141,16 @@ void Parser::parse_operator(Expression& expression, Precedence precedence) {
 
 void Parser::parse_is_test(Expression& expression) {
   const bool is_abbreviated = !cursor_.read_token().is("IS");
-  if (!is_abbreviated) cursor_.accept_token("NOT");
+  const bool is_negated = !is_abbreviated && cursor_.accept_token("NOT");
   if (is_abbreviated || cursor_.accept_token("NULL")) {
     expression.kind = ExpressionKind::kNullTest;
   } else if (cursor_.peek_token().is_any({"TRUE", "FALSE", "UNKNOWN"})) {
     expression.kind = ExpressionKind::kLogical;
     if (cursor_.read_token().is("UNKNOWN")) rewriter_.replace_token(cursor_.get_index() - 1, "NULL");
-  } else if (cursor_.peek_token().is_any({"JSON", "NORMALIZED"})) {
-    cursor_.throw_unsupported(expression.token_index, "IS " + to_upper(cursor_.peek_token().text));
+  } else if (cursor_.accept_token("JSON")) {
+    parse_json_test(expression, is_negated);
+  } else if (cursor_.peek_token().is("NORMALIZED")) {
+    cursor_.throw_unsupported(expression.token_index, "IS NORMALIZED");
   } else {
     cursor_.accept_sequence({"DISTINCT", "FROM"});
     expression.operands.push_back(parse_binary(kIs + 1));

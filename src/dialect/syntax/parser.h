@@ -116,7 +116,9 @@ class Parser {
   bool parse_keyword_arguments(Expression& call);
   std::string parse_trim_arguments();
   std::string parse_substring_arguments(std::string_view function);
-  std::string parse_interval_arguments();
+  std::string parse_named_arguments(std::string_view function, std::string_view parameters);
+  void lower_variadic_call(const Expression& call);
+  void parse_json_test(Expression& expression, bool is_negated);
   void parse_ordered_set(Expression& call);
   void parse_record_definition(const TableReference& table);
 
@@ -189,6 +191,11 @@ bool is_reserved_word(const Token& token);
 // The call that compares `value` with each element of `array`, for ANY or ALL.
 std::string format_quantified_call(std::string_view value, std::string_view symbol, bool is_all,
                                    std::string_view array);
+
+// Replaces the json_populate_record of `table`, and all up to the end of its alias if `definition` is not
+// empty, with json_to_record and `definition`.
+[[noreturn]] void lower_populated_call(const TableReference& table, std::string_view definition,
+                                       const TokenCursor& cursor);
 
 // Each throws 54000 past its limit.
 void check_column_count(size_t column_count);

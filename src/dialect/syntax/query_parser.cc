@@ -306,7 +306,15 @@ void Parser::parse_limit(QueryBlock& block) {
     block.limit = parse_expression();
     if (cursor_.accept_token(",")) block.offset = std::exchange(block.limit, parse_expression());
   } else {
-    return parse_offset_and_fetch(block);
+    const uint32_t begin = cursor_.get_index();
+    parse_offset_and_fetch(block);
+    if (const std::string_view fetch = cursor_.get_text(cursor_.get_range_from(begin));
+        !block.offset && cursor_.accept_token("OFFSET")) {
+      const std::string_view offset = parse_source();
+      cursor_.accept_any({"ROW", "ROWS"});
+      add_lowering(begin, fmt::format("OFFSET {} {}", offset, fetch));
+    }
+    return;
   }
   if (!block.offset && cursor_.accept_token("OFFSET")) {
     block.offset = parse_expression();
@@ -332,8 +340,14 @@ void Parser::parse_offset_and_fetch(QueryBlock& block) {
   rewriter_.replace_range(cursor_.get_range_from(begin), !has_count ? "" : has_offset ? "," : "LIMIT");
   if (!has_count) return;
   const bool is_one_row = cursor_.peek_token().is_any({"ROW", "ROWS"});
+
   if (!is_one_row) block.limit = parse_expression();
-  if (cursor_.peek_token(2).is("TIES")) cursor_.throw_unsupported(cursor_.get_index(), "WITH TIES");
+  block.keeps_ties =
+      cursor_.accept_sequence({"ROW", "WITH", "TIES"}) || cursor_.accept_sequence({"ROWS", "WITH", "TIES"});
+  if (block.keeps_ties && block.ordering_terms.empty())
+    cursor_.throw_error(begin, sqlstate::kSyntaxError,
+                        "WITH TIES cannot be specified without ORDER BY clause");
+  if (block.keeps_ties) return;
   if (!cursor_.accept_sequence({"ROW", "ONLY"}) && !cursor_.accept_sequence({"ROWS", "ONLY"}))
     cursor_.throw_syntax_error();
   rewriter_.replace_range(cursor_.get_range_from(cursor_.get_index() - 2), is_one_row ? "1" : "");

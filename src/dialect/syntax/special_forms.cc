@@ -2,11 +2,36 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/lower/lowerings.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
+namespace {
+
+// Returns the parameters of a function that takes named arguments, each with any default, or the empty text.
+std::string_view find_parameter_names(const Token& function) {
+  constexpr std::pair<std::string_view, std::string_view> kFunctions[] = {
+      {"make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0"},
+      {"make_date", "year month day"},
+      {"make_time", "hour min sec"},
+      {"make_timestamp", "year month mday hour min sec"},
+      {"jsonb_set", "jsonb_in path replacement create_if_missing=true"},
+      {"jsonb_set_lax",
+       "jsonb_in path replacement create_if_missing=true null_value_treatment='use_json_null'"},
+      {"jsonb_insert", "jsonb_in path replacement insert_after=false"},
+      {"jsonb_path_exists", "target path vars='{}' silent=false"},
+      {"jsonb_path_match", "target path vars='{}' silent=false"},
+      {"jsonb_path_query", "target path vars='{}' silent=false"},
+      {"jsonb_path_query_array", "target path vars='{}' silent=false"},
+      {"jsonb_path_query_first", "target path vars='{}' silent=false"}};
+  const auto* found =
+      std::ranges::find_if(kFunctions, [&](const auto& entry) { return function.is(entry.first); });
+  return found != std::end(kFunctions) ? found->second : "";
+}
+
+}  // namespace
 
 // Only the innermost of nested lowerings applies in one pass.
 void Parser::add_lowering(uint32_t begin, std::string text) {
@@ -84,11 +109,23 @@ void Parser::parse_quantified_test(Expression& expression, std::string_view symb
   const Token operation{.text = symbol};
   const bool is_comparison = operation.is_any({"=", "<>", "!=", "<", "<=", ">", ">="});
   const Expression& left = expression.operands.front();
-  if ((!is_comparison && !operation.is_any({"~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*"})) ||
-      skip_parentheses(left).kind == ExpressionKind::kRow)
-    cursor_.throw_unsupported(expression.token_index,
-                              fmt::format("{} with ANY or ALL for these operands", symbol));
   const bool is_all = cursor_.read_token().is("ALL");
+  const Expression& row = skip_parentheses(left);
+  if ((!is_comparison && !operation.is_any({"~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*"})) ||
+      row.kind == ExpressionKind::kRow) {
+    // The operator's results for all items decide.
+    const bool has_query = is_at_subquery();
+    const std::string_view items =
+        cursor_.get_text(has_query ? parse_subquery()->range : parse_parenthesized_expression().range);
+    const std::string columns =
+        format_lowered_columns(has_query && row.kind == ExpressionKind::kRow ? row.operands.size() : 1);
+    const std::string test = fmt::format("{} (SELECT ({}) {} ({}) FROM {}({}) AS quorate_items ({}))",
+                                         is_all ? "false NOT IN" : "true IN", cursor_.get_text(left.range),
+                                         symbol, columns, has_query ? "" : "unnest", items, columns);
+    return add_lowering(
+        expression.range.begin,
+        has_query ? "(" + test + ")" : fmt::format(R"("?quantified"(({}) IS NULL, {}))", items, test));
+  }
   std::string array;
   if (is_at_subquery()) {
     array = fmt::format("ARRAY({})", cursor_.get_text(parse_subquery()->range));
@@ -143,7 +180,8 @@ bool Parser::parse_keyword_arguments(Expression& call) {
                  fmt::format(R"("?element"(unnest({0}), generate_series(1, cardinality({0}))))", array));
     return true;
   }
-  if (!name.is_any({"POSITION", "SUBSTRING", "TRIM", "OVERLAY", "make_interval"})) return false;
+  const std::string_view parameters = find_parameter_names(name);
+  if (parameters.empty() && !name.is_any({"POSITION", "SUBSTRING", "TRIM", "OVERLAY"})) return false;
   bool has_keyword = false;
   for (uint32_t distance = 0, depth = 1;
        depth > 0 && !has_keyword && cursor_.peek_token(distance).kind != TokenKind::kEnd; ++distance) {
@@ -151,7 +189,7 @@ bool Parser::parse_keyword_arguments(Expression& call) {
     depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
     has_keyword = depth == 1 &&
                   (name.is("POSITION") ? token.is("IN")
-                   : name.is("make_interval")
+                   : !parameters.empty()
                        ? token.is_any({"=>", ":="})
                        : token.is_any({"FROM", "FOR", "SIMILAR", "PLACING", "BOTH", "LEADING", "TRAILING"}) &&
                              !cursor_.get_token(cursor_.get_index() + distance - 1).is("DISTINCT"));
@@ -162,8 +200,8 @@ bool Parser::parse_keyword_arguments(Expression& call) {
     const std::string_view part = parse_source(kOtherOperator);
     cursor_.expect_token("IN");
     text = fmt::format(R"("position"({}, {}))", parse_source(), part);
-  } else if (name.is("make_interval")) {
-    text = parse_interval_arguments();
+  } else if (!parameters.empty()) {
+    text = parse_named_arguments(name.text, parameters);
   } else {
     text = name.is("TRIM") ? parse_trim_arguments() : parse_substring_arguments(name.text);
   }
@@ -201,26 +239,34 @@ std::string Parser::parse_substring_arguments(std::string_view function) {
   return text + fmt::format(", {}{}{})", start, length.empty() ? "" : ", ", length);
 }
 
-std::string Parser::parse_interval_arguments() {
-  constexpr std::array<std::string_view, 7> kNames = {"years", "months", "weeks", "days",
-                                                      "hours", "mins",   "secs"};
-  std::array<std::string_view, kNames.size()> arguments;
+// `parameters` is a result of find_parameter_names.
+std::string Parser::parse_named_arguments(std::string_view function, std::string_view parameters) {
+  std::vector<std::string_view> names;
+  std::vector<std::string_view> arguments;
+  for (std::string_view rest = parameters; !rest.empty(); rest = split_once(rest, ' ').second) {
+    const auto [name, default_value] = split_once(split_once(rest, ' ').first, '=');
+    names.push_back(name);
+    arguments.push_back(default_value);
+  }
+  const auto refuse_call = [&] {
+    cursor_.throw_error(cursor_.get_index(), sqlstate::kUndefinedFunction,
+                        fmt::format("the arguments do not match {}({})", function, fmt::join(names, ", ")));
+  };
+  std::vector<bool> is_given(names.size());
   size_t next_index = 0;
   do {
     size_t index = next_index++;
     if (cursor_.peek_token(1).is_any({"=>", ":="})) {
-      index = std::ranges::find(kNames, cursor_.read_folded_name()) - kNames.begin();
+      index = std::ranges::find(names, cursor_.read_folded_name()) - names.begin();
       cursor_.read_token();
-      next_index = kNames.size();
+      next_index = names.size();
     }
-    if (index >= kNames.size() || !arguments[index].empty())
-      cursor_.throw_error(
-          cursor_.get_index(), sqlstate::kUndefinedFunction,
-          fmt::format("make_interval takes each of {} at most once", fmt::join(kNames, ", ")));
+    if (index >= names.size() || is_given[index]) refuse_call();
+    is_given[index] = true;
     arguments[index] = parse_source();
   } while (cursor_.accept_token(","));
-  std::ranges::replace(arguments, "", "0");
-  return fmt::format("make_interval({})", fmt::join(arguments, ", "));
+  if (std::ranges::count(arguments, "") != 0) refuse_call();
+  return fmt::format("{}({})", function, fmt::join(arguments, ", "));
 }
 
 // Starts after a call of json_to_record or one of its relatives in FROM, which becomes a subquery that
@@ -237,12 +283,14 @@ void Parser::parse_record_definition(const TableReference& table) {
     const DeclaredType type = cursor_.read_type();
     const Type element_type = get_element_type(type.type);
     // A cast would cut a text that does not fit.
-    if (is_text_type(element_type != Type::kUnknown ? element_type : type.type) && type.length >= 0)
-      cursor_.throw_unsupported(type_index, fmt::format("a length in a column of {}", table.name),
-                                "Use text.");
+    if (is_text_type(element_type) && type.length >= 0)
+      cursor_.throw_unsupported(type_index, fmt::format("a length in an array column of {}", table.name),
+                                "Use text[].");
     const std::string member = fmt::format("quorate_object -> {}", quote_literal(name));
     std::string value = fmt::format("quorate_object ->> {}", quote_literal(name));
-    if (is_json_type(type.type)) {
+    if (is_text_type(type.type) && type.length >= 0) {
+      value = fmt::format(R"("?check_length"({}, {}))", value, type.length);
+    } else if (is_json_type(type.type)) {
       value = fmt::format("CASE WHEN {} IS NOT NULL THEN {} END", value, member);
     } else if (element_type != Type::kUnknown) {
       value = fmt::format("CASE WHEN {} IS NOT NULL THEN ARRAY(SELECT * FROM {}_array_elements{}({})) END",
@@ -259,6 +307,38 @@ void Parser::parse_record_definition(const TableReference& table) {
   add_lowering(table.name_range.begin - (table.is_lateral ? 1 : 0),
                fmt::format("LATERAL (SELECT {} FROM {} AS quorate_object) AS {}", fmt::join(items, ", "),
                            source, quote_identifier(alias)));
+}
+
+void lower_populated_call(const TableReference& table, std::string_view definition,
+                          const TokenCursor& cursor) {
+  const TokenRange range{table.name_range.begin,
+                         definition.empty() ? table.name_range.end : table.alias_range.end};
+  restart_translation(cursor, {{range, fmt::format("{}_to_record{}({}){}", split_once(table.name, '_').first,
+                                                   table.name.ends_with("set") ? "set" : "",
+                                                   cursor.get_text(table.calls.front().range), definition)}});
+}
+
+// Starts after the closing parenthesis of a call whose last argument follows VARIADIC.
+void Parser::lower_variadic_call(const Expression& call) {
+  std::vector<std::string_view> arguments;
+  for (const Expression& argument : call.operands) arguments.push_back(cursor_.get_text(argument.range));
+  add_lowering(call.range.begin, fmt::format(R"("?variadic:{}"({}))",
+                                             cursor_.get_token(call.token_index).kind == TokenKind::kWord
+                                                 ? to_lower(cursor_.get_token(call.token_index).text)
+                                                 : "quoted name",
+                                             fmt::join(arguments, ", ")));
+}
+
+// Starts after IS [NOT] JSON.
+void Parser::parse_json_test(Expression& expression, bool is_negated) {
+  const std::string kind = cursor_.peek_token().is_any({"VALUE", "ARRAY", "OBJECT", "SCALAR"})
+                               ? to_lower(cursor_.read_token().text)
+                               : "value";
+  const bool needs_unique_keys = cursor_.accept_sequence({"WITH", "UNIQUE"});
+  if (needs_unique_keys || cursor_.accept_sequence({"WITHOUT", "UNIQUE"})) cursor_.accept_token("KEYS");
+  add_lowering(expression.range.begin,
+               fmt::format(R"(({}"?is_json"({}, '{}', {})))", is_negated ? "NOT " : "",
+                           cursor_.get_text(expression.operands.front().range), kind, needs_unique_keys));
 }
 
 // Starts after WITHIN GROUP. The sorted value becomes the first argument of an ordinary ordered aggregate.

@@ -62,8 +62,8 @@ bool may_read_settings(const TokenCursor& cursor) {
     if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
     if (equals_ignoring_case(name.text.substr(0, 3), "pg_")
             ? to_lower(name.text).find("_advisory_") == std::string::npos
-            : name.is_any({"information_schema", "current_setting", "current_database", "current_schemas",
-                           "regclass", "regtype", "format_type"}))
+            : name.is_any({"information_schema", "current_setting", "current_database", "current_catalog",
+                           "current_schemas", "regclass", "regtype", "format_type"}))
       return true;
   }
   return false;
@@ -233,6 +233,9 @@ bool skip_with_clause(TokenCursor& cursor) {
 
 bool classify_explain(TokenCursor& cursor, ParsedStatement& statement) {
   if (!cursor.accept_token("EXPLAIN")) return false;
+  if (cursor.peek_token().is_any({"ANALYZE", "VERBOSE"}) ||
+      (cursor.peek_token().is("(") && !cursor.peek_token(1).is_any({"SELECT", "VALUES", "WITH", "("})))
+    cursor.throw_unsupported(1, "an option of EXPLAIN", "EXPLAIN QUERY PLAN shows the plan.");
   cursor.accept_sequence({"QUERY", "PLAN"});
   if (!classify_data_statement(cursor, statement)) cursor.throw_syntax_error();
   statement.kind = StatementKind::kRead;

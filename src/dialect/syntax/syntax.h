@@ -128,6 +128,8 @@ struct TableReference {
   std::vector<Expression> arguments;  // Of one of SQLite's table-valued functions.
   std::vector<Expression> calls;  // Of other functions, which `name_range` spans. Several are in ROWS FROM.
   bool has_ordinality = false;
+  std::string row_type_name;  // The table t of json_populate_record(NULL::t, ...), whose other argument
+                              // `calls` holds.
   bool is_lateral = false;
 
   std::string get_visible_name() const { return alias.empty() ? name.substr(schema_prefix_size) : alias; }
@@ -173,6 +175,7 @@ struct QueryBlock {
   std::vector<OrderingTerm> ordering_terms;
   std::optional<Expression> limit;
   std::optional<Expression> offset;
+  bool keeps_ties = false;  // FETCH ... WITH TIES.
 };
 
 struct CommonTable {

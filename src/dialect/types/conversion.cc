@@ -292,6 +292,22 @@ void convert_elements(Value& value, Type source, const DeclaredType& target, Tim
   value = format_array(elements, target_element.type);
 }
 
+// A BYTEA holds an integer in two's complement, with its most significant byte first.
+void convert_integer_bytes(Value& value, Type integer_type) {
+  const auto size = static_cast<size_t>(get_type_size(integer_type));
+  if (const auto* integer = std::get_if<int64_t>(&value)) {
+    std::string bytes(size, '\0');
+    for (size_t index = 0; index < size; ++index)
+      bytes[size - 1 - index] = static_cast<char>(*integer >> 8 * index);
+    value = Blob{std::move(bytes)};
+  } else if (const auto* blob = std::get_if<Blob>(&value)) {
+    if (blob->bytes.size() > size) throw_out_of_range(value, integer_type);
+    uint64_t word = blob->bytes.size() == size && (blob->bytes[0] & 0x80) != 0 ? UINT64_MAX : 0;
+    for (const char byte : blob->bytes) word = word << 8 | static_cast<uint8_t>(byte);
+    value = static_cast<int64_t>(word);
+  }
+}
+
 // Converts a JSONB number or boolean to the SQL value, and returns that value's type.
 Type unwrap_jsonb_scalar(Value& value, Type target) {
   const JsonKind kind = JsonReader(get_text(value, Type::kJsonb)).peek_kind();
@@ -459,6 +475,9 @@ void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone 
     return convert_elements(value, source, target, zone, cast_value);
   if (source == Type::kJsonb && (is_number_type(target.type) || target.type == Type::kBoolean))
     return cast_value(value, unwrap_jsonb_scalar(value, target.type), target);
+  if ((source == Type::kBytea && is_integer_type(target.type)) ||
+      (is_integer_type(source) && target.type == Type::kBytea))
+    return convert_integer_bytes(value, source == Type::kBytea ? target.type : source);
   if (source == Type::kFloat4 && target.type == Type::kNumeric)
     return cast_value(value = format_float4_digits(value), Type::kText, target);
   if (target.type == Type::kNumeric && target.length < 0) {

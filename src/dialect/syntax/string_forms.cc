@@ -1,0 +1,68 @@
+#include "dialect/syntax/string_forms.h"
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/lowering.h"
+#include "dialect/syntax/statement.h"
+
+namespace quorate::sql {
+namespace {
+
+std::string_view get_separator(const Token& token, const Token& next) {
+  return {token.text.end(), next.text.begin()};
+}
+
+bool is_plain_string(const Token& token) {
+  return token.kind == TokenKind::kString && token.text.starts_with('\'');
+}
+
+bool continues_string(const Token& token, const Token& next) {
+  if (!is_plain_string(next) || token.kind != TokenKind::kString || !token.text.ends_with('\'')) return false;
+  const std::string_view separator = get_separator(token, next);
+  return separator.find_first_of("\r\n") != std::string_view::npos &&
+         separator.find("/*") == std::string_view::npos;
+}
+
+// Consumes the token at `index` and its further parts, and returns their content.
+std::string read_parts(const TokenCursor& cursor, uint32_t& index) {
+  std::string source(cursor.get_token(index).text);
+  const TokenKind kind = cursor.get_token(index).kind;
+  for (++index; continues_string(cursor.get_token(index - 1), cursor.get_token(index)); ++index)
+    source.replace(source.size() - 1, 1, cursor.get_token(index).text.substr(1));
+  return unquote_token({kind, source});
+}
+
+}  // namespace
+
+void lower_string_forms(const TokenCursor& cursor) {
+  std::vector<SourceEdit> edits;
+  for (uint32_t begin = 0, index = 1; index < cursor.get_token_count(); begin = index++) {
+    const Token& first = cursor.get_token(begin);
+    const Token& second = cursor.get_token(index);
+    if (second.kind != TokenKind::kString && !second.is("&")) continue;
+    const Token& third = cursor.get_token(begin + 2);
+    std::string text;
+    if (continues_string(first, second)) {
+      text = quote_literal(read_parts(cursor, --index));
+    } else if (first.is("N") && is_plain_string(second) && get_separator(first, second).empty()) {
+      text = " CAST(" + quote_literal(read_parts(cursor, index)) + " AS bpchar)";
+    } else if (first.is("U") && second.is("&") && third.text.begin() == first.text.end() + 1 &&
+               (is_plain_string(third) || third.text.starts_with('"'))) {
+      text = read_parts(cursor, ++index);
+      std::string escape = "\\";
+      if (cursor.get_token(index).is("UESCAPE") && cursor.get_token(index + 1).kind == TokenKind::kString)
+        escape = read_parts(cursor, ++index);
+      if (escape.size() != 1 || absl::ascii_isxdigit(escape[0]) ||
+          contains_character("+'\" \t\r\n", escape[0]))
+        cursor.throw_error(index - 1, sqlstate::kSyntaxError, "invalid Unicode escape character");
+      text = decode_unicode_escapes(text, escape[0], /*allows_letter_forms=*/false);
+      text = is_plain_string(third) ? quote_literal(text) : quote_identifier(text);
+    } else {
+      continue;
+    }
+    edits.push_back({{begin, index}, std::move(text)});
+  }
+  if (!edits.empty()) restart_translation(cursor, std::move(edits));
+}
+
+}  // namespace quorate::sql
