@@ -21,7 +21,7 @@ for patch_file in "$2"/*.patch; do
     fail "$(basename "$patch_file") does not apply to the SQLite in $1"
 done
 
-cc -w -o "$work_directory/run_check" -I "$work_directory" "$2/run_check.c" "$source_file" -lm
+cc -w -DSQLITE_ENABLE_MATH_FUNCTIONS -o "$work_directory/run_check" -I "$work_directory" "$2/run_check.c" "$source_file" -lm
 for patch_file in "$2"/*.patch; do
   "$work_directory/run_check" "$(sed -n 's/^Check: //p' "$patch_file")" ||
     fail "the patched SQLite still has the defect of $(basename "$patch_file")"

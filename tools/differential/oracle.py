@@ -49,7 +49,7 @@ class Verdict:
 # Prefixes of SQLSTATEs that make a claim about the data or the names, so are wrong if PostgreSQL answers.
 _FACTUAL_ERRORS = ("21", "23", "42702", "42703", "42P01")
 _CHANGED_AFTER_POSTGRES_15 = re.compile(
-    r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|ALWAYS AS \(|'null'"
+    r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|inf,|ALWAYS AS \(|'null'"
     r"|BY SOURCE|merge_action|RETURNING old\.|IS JSON|uuidv7|random\(-?\d|::bytea::int")
 _JSON_OPERATOR = re.compile(r"operator does not exist: (text|character varying) ->>? (unknown|text)")
 _SQLITE_FUNCTION = re.compile(r"function (round\((double precision|real), \w+\)|date\(.*\)) does not exist")

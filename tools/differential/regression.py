@@ -1,7 +1,8 @@
 """Command line: runs PostgreSQL's regression files on PostgreSQL and on Quorate, and counts the outcomes.
 
-scripts/fetch_regression_files.sh downloads the files. Each gets a new database and a new node. A statement
-counts if PostgreSQL accepts it. PostgreSQL rolls back what Quorate refuses, so both keep the same data.
+scripts/fetch_regression_files.sh downloads the files. Each gets a new database and a new node. PostgreSQL
+rolls back what Quorate refuses, so both keep the same data. A second database of PostgreSQL rolls back
+nothing. A statement counts if either database accepts it, so an earlier refusal does not hide it.
 """
 
 import argparse
@@ -14,7 +15,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, NamedTuple
 
 from psycopg import pq
 
@@ -45,8 +46,16 @@ Rows = list[tuple[bytes | None, ...]]
 class Result:
     file_name: str
     statement: str
-    outcome: str  # agree, refused, different, or accepted if only PostgreSQL refuses it.
+    # agree, refused, different, dependent if it needs a refused statement, or accepted if only PostgreSQL
+    # refuses it.
+    outcome: str
     detail: str = ""
+
+
+class Servers(NamedTuple):
+    postgres: pq.abc.PGconn
+    quorate: pq.abc.PGconn
+    complete: pq.abc.PGconn  # The database of PostgreSQL that keeps what Quorate refuses.
 
 
 def split_statements(script: str) -> Iterator[str]:
@@ -100,40 +109,47 @@ def compare_statement(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn,
     return "different", f"PostgreSQL: {list(missing)[:2]}; Quorate: {list(surplus)[:2]}"
 
 
-def load_shared_tables(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn, directory: Path,
-                       has_indexes: bool) -> None:
-    """Runs test_setup.sql, and loads its data files into the tables that both servers have."""
+def run_on_all(servers: Servers, statement: str) -> tuple[str, str] | None:
+    """Like compare_statement, but also runs the statement in the complete database."""
+    is_valid = not isinstance(run_statement(servers.complete, statement), str)
+    return compare_statement(servers.postgres, servers.quorate, statement) or (
+        ("dependent", "") if is_valid else None)
+
+
+def load_shared_tables(servers: Servers, directory: Path, has_indexes: bool) -> None:
+    """Runs test_setup.sql, and loads its data files into the tables that exist."""
     script = (directory / "sql" / "test_setup.sql").read_text()
     for statement in split_statements(script):
         if re.match(r"CREATE TABLE|INSERT", statement):
-            compare_statement(postgres, quorate, statement)
+            run_on_all(servers, statement)
     for file_name, table in re.findall(r"'/data/(\S+)'\nCOPY (\w+) FROM", script):
-        for connection in (postgres, quorate):
+        for connection in servers:
             if connection.exec_(f"COPY {table} FROM STDIN".encode()).status == pq.ExecStatus.COPY_IN:
                 connection.put_copy_data((directory / "data" / file_name).read_bytes())
                 connection.put_copy_end()
                 list(iter(connection.get_result, None))
     for copy, table in (("onek2", "onek"), ("tenk2", "tenk1")):
-        compare_statement(postgres, quorate, f"INSERT INTO {copy} SELECT * FROM {table}")
+        run_on_all(servers, f"INSERT INTO {copy} SELECT * FROM {table}")
     for statement in split_statements((directory / "sql" / "create_index.sql").read_text()):
         if has_indexes and re.match(r"CREATE INDEX (onek|tenk)\w* ON \w+ USING btree", statement):
-            compare_statement(postgres, quorate, statement.replace(" int4_ops", "").replace(" name_ops", ""))
+            run_on_all(servers, statement.replace(" int4_ops", "").replace(" name_ops", ""))
 
 
 def run_file(arguments: argparse.Namespace, connection_string: str, file_name: str) -> list[Result]:
     with contextlib.ExitStack() as stack:
         deployment = stack.enter_context(Deployment(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
         deployment.start_nodes(arguments.binary)
-        postgres, quorate = (pq.PGconn.connect(string.encode()) for string in
-                             (create_database(connection_string), deployment.nodes[0].connection_string))
-        for connection in (postgres, quorate):
+        servers = Servers(*(pq.PGconn.connect(string.encode()) for string in (
+            create_database(connection_string), deployment.nodes[0].connection_string,
+            create_database(connection_string))))
+        for connection in servers:
             stack.callback(connection.finish)
             run_statement(connection, "SET statement_timeout = '5s'")
         # The windows of window.sql depend on the order of a scan, which an index would change.
-        load_shared_tables(postgres, quorate, arguments.directory, has_indexes=file_name != "window")
+        load_shared_tables(servers, arguments.directory, has_indexes=file_name != "window")
         statements = split_statements((arguments.directory / "sql" / f"{file_name}.sql").read_text())
         results = [Result(file_name, statement, *outcome) for statement in statements
-                   if (outcome := compare_statement(postgres, quorate, statement))]
+                   if (outcome := run_on_all(servers, statement))]
     return results
 
 
@@ -147,7 +163,8 @@ def print_report(results: list[Result], arguments: argparse.Namespace) -> None:
         print(f"{count:5}x {message}")
     counts = Counter(result.outcome for result in results)
     print(f"Of {len(results) - counts['accepted']} statements that PostgreSQL accepts,",
-          f"{counts['agree']} agree, {counts['refused']} are refused and {counts['different']} differ.",
+          f"{counts['agree']} agree, {counts['refused']} are refused, {counts['dependent']} need a refused",
+          f"statement and {counts['different']} differ.",
           f"Quorate accepts {counts['accepted']} others.")
 
 
@@ -159,7 +176,7 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=BINARY)
     parser.add_argument("--postgres", type=Path, default=PROGRAM_DIRECTORY, metavar="DIRECTORY",
                         help="the directory of initdb and pg_ctl")
-    parser.add_argument("--show", nargs="*", choices=["refused", "different", "accepted"],
+    parser.add_argument("--show", nargs="*", choices=["refused", "dependent", "different", "accepted"],
                         default=["different"], help="outcomes whose statements to print")
     parser.add_argument("--groups", type=int, default=30, help="the number of frequent refusals to print")
     arguments = parser.parse_args()

@@ -28,6 +28,8 @@ class NumericSum final : public Aggregate {
   void remove_row(Arguments arguments) override { accumulate_term(arguments, -1); }
 
   Value compute_result() override {
+    if (positive_count_ != 0 || negative_count_ != 0)
+      return format_non_finite(negative_count_ == 0 ? HUGE_VAL : positive_count_ == 0 ? -HUGE_VAL : NAN);
     if (row_count_ == 0) return {};
     Decimal result = total_.round_to_scale(row_counts_by_scale_.rbegin()->first);
     if (statistic == Statistic::kAverage) result = result / Decimal(row_count_);
@@ -37,6 +39,11 @@ class NumericSum final : public Aggregate {
  private:
   void accumulate_term(Arguments arguments, int direction) {
     if (std::holds_alternative<Null>(arguments[0])) return;
+    if (const std::optional<double> real = find_non_finite(arguments[0])) {
+      if (*real != -HUGE_VAL) positive_count_ += direction;
+      if (*real != HUGE_VAL) negative_count_ += direction;
+      return;
+    }
     const Decimal term = Decimal::convert_from_value(arguments[0]);
     const int scale = std::max(
         term.get_scale(), arguments.size() > 1 ? static_cast<int>(get_integer_argument(arguments[1])) : 0);
@@ -52,6 +59,9 @@ class NumericSum final : public Aggregate {
   }
 
   Decimal total_;
+  // Of the infinite terms. NaN counts in both.
+  int64_t positive_count_ = 0;
+  int64_t negative_count_ = 0;
   int64_t row_count_ = 0;
   // The sum has the largest scale that is still in the frame.
   boost::container::small_flat_map<int, int64_t, 1> row_counts_by_scale_;
@@ -68,7 +78,7 @@ class FloatSum final : public Aggregate {
  public:
   void add_row(Arguments arguments) override {
     if (std::holds_alternative<Null>(arguments[0])) return;
-    const double term = get_float_argument(arguments[0]);
+    const double term = get_float_or_nan_argument(arguments[0]);
     if (total_) total_ = add_terms(*total_, term);
     ++row_count_;
     if (keeps_frame) frame_.push_back(term);
@@ -84,7 +94,8 @@ class FloatSum final : public Aggregate {
   Value compute_result() override {
     if (row_count_ == 0) return {};
     if (!total_) total_ = std::accumulate(frame_.begin(), frame_.end(), kEmptyTotal, add_terms);
-    return statistic == Statistic::kAverage ? *total_ / static_cast<double>(row_count_) : *total_;
+    return make_float_value(statistic == Statistic::kAverage ? *total_ / static_cast<double>(row_count_)
+                                                             : *total_);
   }
 
   size_t get_held_bytes() const override { return frame_.size() * sizeof(double); }

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "dialect/functions/functions.h"
+#include "dialect/types/decimal.h"
+#include "dialect/types/non_finite.h"
 #include "dialect/types/types.h"
 
 namespace quorate::sql {
@@ -20,9 +22,14 @@ inline int64_t get_integer_argument(Value& argument) {
   if (!std::holds_alternative<int64_t>(argument)) convert_value(argument, Type::kInt8);
   return std::get<int64_t>(argument);
 }
+inline double get_float_or_nan_argument(Value& argument) {
+  if (!std::holds_alternative<double>(argument)) convert_value(argument, Type::kFloat8);
+  return get_stored_float(argument);
+}
 inline double get_float_argument(Value& argument) {
-  convert_value(argument, Type::kFloat8);
-  return std::get<double>(argument);
+  const double real = get_float_or_nan_argument(argument);
+  if (std::isnan(real)) throw_non_finite(real);
+  return real;
 }
 inline const std::string& get_text_argument(Value& argument) {
   convert_value(argument, Type::kText);
@@ -70,7 +77,7 @@ std::vector<Value> get_array_argument(Value& argument, Type element_type);
 // PostgreSQL's invalid_parameter_value is 22023, which means a reused request ID here. So this throws 22000.
 [[noreturn]] void throw_invalid_argument(std::string message);
 
-// Throws SqlException for an overflow or a NaN.
+// Throws SqlException for an overflow.
 double add_floats(double left, double right);
 
 // The lowest or highest integer that rounds to `real` if several do, and otherwise `real`.
@@ -89,6 +96,17 @@ std::string join_text_arguments(std::string_view separator, Arguments arguments)
 template <Value (*function)(Arguments)>
 Value call_strict(Arguments arguments) {
   return std::ranges::any_of(arguments, is_null) ? Value() : function(arguments);
+}
+
+// Like call_strict, but calls `on_non_finite` instead if a NUMERIC argument is NaN or infinite.
+template <Value (*function)(Arguments), Value (*on_non_finite)(Arguments)>
+Value call_numeric(Arguments arguments) {
+  bool is_finite = true;
+  for (const Value& argument : arguments) {
+    if (is_null(argument)) return {};
+    is_finite &= !find_non_finite(argument);
+  }
+  return is_finite ? function(arguments) : on_non_finite(arguments);
 }
 
 // The parts of get_scalar_functions.

@@ -10,6 +10,7 @@
 #include "dialect/types/interval.h"
 #include "dialect/types/jsonb.h"
 #include "dialect/types/network_address.h"
+#include "dialect/types/non_finite.h"
 
 namespace quorate::sql {
 namespace {
@@ -22,6 +23,14 @@ auto get_magnitude_key(std::string_view digits) {
 
 int compare_exact_numerics(std::string_view left, std::string_view right) {
   if (left == right) return 0;
+  const auto get_rank = [](std::string_view text) {
+    return text.empty() || text.back() <= '9' ? 0
+           : text == kNanText                 ? 2
+           : text == "Infinity"               ? 1
+           : text == "-Infinity"              ? -1
+                                              : 0;
+  };
+  if (const int order = get_rank(left) - get_rank(right); order != 0) return order;
   const bool is_negative = consume_prefix(left, "-");
   if (consume_prefix(right, "-") != is_negative) return is_negative ? -1 : 1;
   const auto order = get_magnitude_key(left) <=> get_magnitude_key(right);
@@ -80,12 +89,18 @@ int compare_arrays(std::string_view left_text, std::string_view right_text) {
   return compare_keys(left->size(), right->size());
 }
 
-double get_float_key(const Value& value) {
+double get_float_number(const Value& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return static_cast<double>(*integer);
   if (const auto* real = std::get_if<double>(&value)) return *real;
   double real = 0;
   const auto* text = std::get_if<std::string>(&value);
-  return text != nullptr && parse_number(*text, real) && !std::isnan(real) ? real : 0;
+  return text != nullptr && parse_number(*text, real) ? real : 0;
+}
+
+// NaN sorts last.
+std::pair<bool, double> get_float_key(const Value& value) {
+  const double real = get_float_number(value);
+  return {std::isnan(real), std::isnan(real) ? 0 : real};
 }
 
 constexpr auto kCollations = std::to_array<Collation>({

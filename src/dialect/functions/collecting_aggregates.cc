@@ -147,7 +147,7 @@ class Percentile : public ValueList {
     if (weight == 0) return lower;
     if (!std::holds_alternative<std::string>(lower)) {
       const double first = get_float_argument(lower);
-      return add_floats(first, weight * (get_float_argument(upper) - first));
+      return make_float_value(add_floats(first, weight * (get_float_argument(upper) - first)));
     }
     const Interval first = parse_interval(get_text_argument(lower));
     return format_interval((parse_interval(get_text_argument(upper)) - first) * weight + first);

@@ -8,6 +8,7 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/calendar.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/time_unit.h"
 
 namespace quorate::sql {
 namespace {
@@ -66,13 +67,19 @@ Value extract_numeric(Arguments arguments) {
   if (type == Type::kInterval) return extract_field(parse_interval(get_text_argument(arguments[1])), field);
   const int64_t time_us = type == Type::kTime ? parse_time_of_day(get_text_argument(arguments[1]))
                                               : get_time_argument(arguments[1]);
-  return extract_field(time_us, field, type, get_zone());
+  if (!is_infinite_time(time_us)) return extract_field(time_us, field, type, get_zone());
+  extract_field(0, field, type, get_zone());  // Checks the field.
+  // The other fields repeat.
+  const TimeUnit unit = get_time_unit(field);
+  const bool is_monotonic = (unit >= TimeUnit::kYear && unit <= TimeUnit::kEpoch) ||
+                            unit == TimeUnit::kIsoYear || unit == TimeUnit::kJulianDay;
+  return is_monotonic ? Value(format_non_finite(time_us < 0 ? -HUGE_VAL : HUGE_VAL)) : Value();
 }
 
 template <Type type, ZoneGetter get_zone = get_utc>
 Value extract_double(Arguments arguments) {
   Value number = extract_numeric<type, get_zone>(arguments);
-  return get_float_argument(number);
+  return is_null(number) ? number : get_float_argument(number);
 }
 
 // Takes a DATE or a TIMESTAMP that is compared with a TIMESTAMPTZ.

@@ -15,10 +15,9 @@ namespace {
 
 // The flags say whether the operands justify such a result.
 double check_result(double result, bool may_be_infinite, bool may_be_zero = true) {
-  const char* message = std::isnan(result)                       ? "the result is NaN, which is not supported"
-                        : std::isinf(result) && !may_be_infinite ? "value out of range: overflow"
-                        : result == 0 && !may_be_zero            ? "value out of range: underflow"
-                                                                 : nullptr;
+  const char* message = std::isinf(result) && !may_be_infinite ? "value out of range: overflow"
+                        : result == 0 && !may_be_zero          ? "value out of range: underflow"
+                                                               : nullptr;
   if (message != nullptr) throw SqlException(sqlstate::kNumericValueOutOfRange, message);
   return result;
 }
@@ -32,12 +31,13 @@ double multiply_floats(double left, double right) {
 }
 
 double divide_floats(double dividend, double divisor) {
-  if (divisor == 0) throw_division_by_zero();
+  if (divisor == 0 && !std::isnan(dividend)) throw_division_by_zero();
   return check_result(dividend / divisor, std::isinf(dividend), dividend == 0 || std::isinf(divisor));
 }
 
 double raise_to_power(double base, double exponent) {
-  check_power_domain(base, exponent, std::floor(exponent) == exponent);
+  if (!std::isnan(base) && !std::isnan(exponent))
+    check_power_domain(base, exponent, std::floor(exponent) == exponent);
   const bool has_infinity = std::isinf(base) || std::isinf(exponent);
   return check_result(quorate_pow(base, exponent), has_infinity, has_infinity || base == 0);
 }
@@ -54,19 +54,21 @@ double call_in_domain(double number) {
 
 template <double (*function)(double)>
 Value call_unary(Arguments arguments) {
-  const double result = function(get_float_argument(arguments[0]));
+  const double real = get_float_or_nan_argument(arguments[0]);
+  if (std::isnan(real)) return kNanText;
+  const double result = function(real);
   if (std::isnan(result)) throw SqlException(sqlstate::kNumericValueOutOfRange, "input is out of range");
   return result;
 }
 
 template <double (*function)(double, double)>
 Value call_binary(Arguments arguments) {
-  const double left = get_float_argument(arguments[0]);
-  return function(left, get_float_argument(arguments[1]));
+  const double left = get_float_or_nan_argument(arguments[0]);
+  return make_float_value(function(left, get_float_or_nan_argument(arguments[1])));
 }
 
 Value parse_float(Arguments arguments) {
-  return get_float_argument(arguments[0]);
+  return make_float_value(get_float_or_nan_argument(arguments[0]));
 }
 
 // Checks a parameter that is compared with an integer column, which SQLite does not round to a double.
@@ -88,13 +90,13 @@ int64_t find_rounding_bound(double real, bool is_upper) {
 }
 
 Value call_integer_bound(Arguments arguments) {
-  return get_integer_bound(get_float_argument(arguments[0]), get_integer_argument(arguments[1]) != 0);
+  return get_integer_bound(get_float_or_nan_argument(arguments[0]), get_integer_argument(arguments[1]) != 0);
 }
 
 // A JSON array of the integers that round to a double. It is never empty, because NULL IN () is false.
 Value list_rounding_integers(Arguments arguments) {
   if (arguments[0] == Value()) return "[null]";
-  const double real = get_float_argument(arguments[0]);
+  const double real = get_float_or_nan_argument(arguments[0]);
   if (real != std::trunc(real) || std::abs(real) > 0x1p63) return "[0.5]";
   if (!is_inexact_integer(real)) return fmt::format("[{}]", static_cast<int64_t>(real));
   const int64_t last = find_rounding_bound(real, /*is_upper=*/true);
@@ -133,7 +135,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
 }  // namespace
 
 Value get_integer_bound(double real, bool is_upper) {
-  return is_inexact_integer(real) ? Value(find_rounding_bound(real, is_upper)) : Value(real);
+  return is_inexact_integer(real) ? Value(find_rounding_bound(real, is_upper)) : make_float_value(real);
 }
 
 double add_floats(double left, double right) {

@@ -86,7 +86,7 @@ Value test_input(Arguments arguments) {
   DeclaredType type = parse_written_type(name);
   if (type.type == Type::kUnknown) throw SqlException(make_unknown_type_error(name));
   type.is_exact = type.type == Type::kNumeric;
-  // PostgreSQL has more values than Quorate: infinite and huge numbers, far years and nested arrays.
+  // PostgreSQL has more values than Quorate: huge numbers, far years and arrays with bounds.
   const std::string text = to_lower(get_text_argument(arguments[0]));
   try {
     check_array_input(text, type.type);
@@ -94,13 +94,12 @@ Value test_input(Arguments arguments) {
     return int64_t{1};
   } catch (const SqlException& exception) {
     const Error& error = exception.get_error();
-    const bool is_unsupported = (is_number_type(type.type) && (text.find("nan") != std::string::npos ||
-                                                               text.find("inf") != std::string::npos)) ||
-                                (type.type == Type::kNumeric &&
-                                 ((type.length < 0 && error.sqlstate == sqlstate::kNumericValueOutOfRange) ||
-                                  text.find_first_of("_xob") != std::string::npos)) ||
-                                get_element_type(type.type) != Type::kUnknown ||
-                                error.message.find("years 1 to 9999") != std::string::npos;
+    const bool is_unsupported =
+        (type.type == Type::kNumeric &&
+         ((type.length < 0 && error.sqlstate == sqlstate::kNumericValueOutOfRange) ||
+          contains_character(text, 'e'))) ||
+        (get_element_type(type.type) != Type::kUnknown && resembles_stored_array(text)) ||
+        error.message.find("years 1 to 9999") != std::string::npos;
     if (is_unsupported || !error.sqlstate.starts_with("22")) throw;
     return int64_t{0};
   }

@@ -162,6 +162,8 @@ Value make_zoned_timestamp(Arguments arguments) {
 }
 
 Value convert_unix_time(Arguments arguments) {
+  if (const double real = get_float_argument(arguments[0]); std::isinf(real))
+    return format_timestamp(real < 0 ? kInfinitePastUs : kInfiniteFutureUs);
   // PostgreSQL rounds relative to its own epoch.
   Value seconds = get_float_argument(arguments[0]) - static_cast<double>(kPostgresEpochUs) / 1e6;
   return format_timestamp(add_time_units(kPostgresEpochUs, get_microseconds_argument(seconds), 1));

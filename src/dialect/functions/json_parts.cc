@@ -4,6 +4,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/non_finite.h"
 
 namespace quorate::sql {
 
@@ -37,7 +38,7 @@ std::string join_json_parts(const std::vector<JsonPart>& parts, JsonKind kind, b
 
 void append_json_scalar(std::string& output, std::string text, Type type) {
   if (is_json_type(type) || type == Type::kBoolean ||
-      (is_number_type(type) && type != Type::kOid && !text.ends_with("Infinity"))) {
+      (is_number_type(type) && type != Type::kOid && !find_non_finite(text))) {
     output += text;
     return;
   }

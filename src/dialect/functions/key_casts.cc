@@ -40,13 +40,13 @@ Value cast_numeric_key(Arguments arguments) {
       fraction.find_first_not_of('0') == std::string_view::npos && parse_number(whole, integer))
     return integer;
   double real = 0;
-  return parse_number(text, real) ? Value(real) : Value();
+  return parse_number(text, real) ? make_float_value(real) : Value();
 }
 
 // A double refers to the NUMERIC of its shortest text.
 Value cast_real_key(Arguments arguments) {
   if (double real = 0; is_bound(arguments))
-    return parse_number(get_text_argument(arguments[0]), real) ? Value(real) : Value();
+    return parse_number(get_text_argument(arguments[0]), real) ? make_float_value(real) : Value();
   if (const auto* real = std::get_if<double>(arguments.data()); real != nullptr && std::isfinite(*real)) {
     arguments[0] = fmt::to_string(*real);
   } else if (!std::holds_alternative<int64_t>(arguments[0])) {

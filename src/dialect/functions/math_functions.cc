@@ -9,6 +9,7 @@
 #include "dialect/execution_host.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/collations.h"
+#include "dialect/functions/non_finite_numerics.h"
 #include "dialect/types/decimal.h"
 #include "dialect/types/decimal_math.h"
 
@@ -126,7 +127,7 @@ Value find_threshold(Arguments arguments) {
 }
 
 Value take_cube_root(Arguments arguments) {
-  return quorate_cbrt(get_float_argument(arguments[0]));
+  return make_float_value(quorate_cbrt(get_float_or_nan_argument(arguments[0])));
 }
 
 Value take_cotangent(Arguments arguments) {
@@ -136,16 +137,16 @@ Value take_cotangent(Arguments arguments) {
 }
 
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
-    {"quorate_div", 2, call_strict<combine_decimals<divide_truncating>>},
-    {"quorate_numeric_gcd", 2, call_strict<combine_decimals<find_common_divisor>>},
-    {"quorate_numeric_lcm", 2, call_strict<combine_decimals<find_common_multiple>>},
+    {"quorate_div", 2, call_numeric<combine_decimals<divide_truncating>, divide_non_finite>},
+    {"quorate_numeric_gcd", 2, call_numeric<combine_decimals<find_common_divisor>, return_nan>},
+    {"quorate_numeric_lcm", 2, call_numeric<combine_decimals<find_common_multiple>, return_nan>},
     {"quorate_gcd", 2, call_strict<combine_integers<find_common_divisor>>},
     {"quorate_lcm", 2, call_strict<combine_integers<find_common_multiple>>},
     {"quorate_xor", 2, call_strict<compute_xor>},
     {"quorate_factorial", 1, call_strict<compute_factorial>},
-    {"quorate_scale", 1, call_strict<get_scale>},
-    {"quorate_min_scale", 1, call_strict<get_min_scale>},
-    {"quorate_trim_scale", 1, call_strict<trim_scale>},
+    {"quorate_scale", 1, call_numeric<get_scale, return_null>},
+    {"quorate_min_scale", 1, call_numeric<get_min_scale, return_null>},
+    {"quorate_trim_scale", 1, call_numeric<trim_scale, keep_non_finite>},
     {"quorate_numeric_bucket", 4, call_strict<find_bucket<get_decimal_argument>>},
     {"quorate_float_bucket", 4, call_strict<find_bucket<get_float_argument>>},
     {"quorate_array_bucket", 3, call_strict<find_threshold>},

@@ -5,8 +5,10 @@
 
 #include "base/error.h"
 #include "base/limits.h"
+#include "base/math/portable_math.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/functions/non_finite_numerics.h"
 #include "dialect/functions/required_digits.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
@@ -84,6 +86,14 @@ Value compute_key(Arguments arguments) {
              : std::nextafter(key, number > neighbor ? HUGE_VAL : -HUGE_VAL);
 }
 
+Value compute_non_finite_key(Arguments arguments) {
+  return make_float_value(get_representative(arguments[0]));
+}
+
+double get_magnitude(double real) {
+  return std::abs(real);
+}
+
 // Returns the exact form of a number, or of text that spells one. A double counts as its shortest text. Under
 // the collation quorate_numeric, the keys keep SQLite's order: -Infinity, numbers, Infinity, text, blobs.
 Value compute_untyped_key(Arguments arguments) {
@@ -108,6 +118,7 @@ bool keeps_digits(const Decimal& number, double real, RequiredDigits digits) {
 // Takes an exact form and its RequiredDigits. Like a literal in SQLite, '2.0' becomes a double and '2' an
 // integer.
 Value convert_to_untyped(Arguments arguments) {
+  if (const std::optional<double> real = find_non_finite(arguments[0])) return make_float_value(*real);
   const std::string& text = get_text_argument(arguments[0]);
   if (int64_t integer = 0; parse_number(text, integer)) return integer;
   double real = 0;
@@ -139,29 +150,35 @@ Value count_units(Arguments arguments) {
 }
 
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
-    {"quorate_numeric", 2, call_strict<widen_number>},
-    {"quorate_numeric_key", 1, call_strict<compute_key>},
+    {"quorate_numeric", 2, call_numeric<widen_number, keep_non_finite>},
+    {"quorate_numeric_key", 1, call_numeric<compute_key, compute_non_finite_key>},
     {"quorate_untyped_key", 1, call_strict<compute_untyped_key>},
     {"quorate_untyped_number", 2, call_strict<convert_to_untyped>},
     {"quorate_numeric_units", 2, call_strict<count_units>},
-    {"quorate_numeric_add", 2, call_strict<compute_exact<std::plus{}>>},
-    {"quorate_numeric_subtract", 2, call_strict<compute_exact<std::minus{}>>},
-    {"quorate_numeric_multiply", 2, call_strict<compute_exact<std::multiplies{}>>},
-    {"quorate_numeric_divide", 2, call_strict<compute_exact<std::divides{}>>},
-    {"quorate_numeric_modulo", 2, call_strict<compute_exact<std::modulus{}>>},
-    {"quorate_numeric_abs", 1, call_strict<compute_exact<&Decimal::get_magnitude>>},
-    {"quorate_numeric_sign", 1, call_strict<compute_exact<&Decimal::get_sign>>},
-    {"quorate_numeric_ceil", 1, call_strict<round_exact<kUp>>},
-    {"quorate_numeric_floor", 1, call_strict<round_exact<kDown>>},
-    {"quorate_numeric_round", 1, call_strict<round_exact<kHalfAwayFromZero>>},
-    {"quorate_numeric_round", 2, call_strict<round_exact<kHalfAwayFromZero>>},
-    {"quorate_numeric_trunc", 1, call_strict<round_exact<kTowardZero>>},
-    {"quorate_numeric_trunc", 2, call_strict<round_exact<kTowardZero>>},
-    {"quorate_numeric_sqrt", 1, call_strict<compute_exact<compute_square_root>>},
-    {"quorate_numeric_exp", 1, call_strict<compute_exact<compute_exponential>>},
-    {"quorate_numeric_ln", 1, call_strict<compute_exact<compute_natural_logarithm>>},
-    {"quorate_numeric_log", 2, call_strict<compute_exact<compute_logarithm>>},
-    {"quorate_numeric_power", 2, call_strict<compute_exact<compute_power>>},
+    {"quorate_numeric_add", 2,
+     call_numeric<compute_exact<std::plus{}>, apply_to_representatives<std::plus{}>>},
+    {"quorate_numeric_subtract", 2,
+     call_numeric<compute_exact<std::minus{}>, apply_to_representatives<std::minus{}>>},
+    {"quorate_numeric_multiply", 2,
+     call_numeric<compute_exact<std::multiplies{}>, apply_to_representatives<std::multiplies{}>>},
+    {"quorate_numeric_divide", 2, call_numeric<compute_exact<std::divides{}>, divide_non_finite>},
+    {"quorate_numeric_modulo", 2, call_numeric<compute_exact<std::modulus{}>, take_non_finite_modulo>},
+    {"quorate_numeric_abs", 1,
+     call_numeric<compute_exact<&Decimal::get_magnitude>, apply_to_representatives<get_magnitude>>},
+    {"quorate_numeric_sign", 1, call_numeric<compute_exact<&Decimal::get_sign>, take_non_finite_sign>},
+    {"quorate_numeric_ceil", 1, call_numeric<round_exact<kUp>, keep_non_finite>},
+    {"quorate_numeric_floor", 1, call_numeric<round_exact<kDown>, keep_non_finite>},
+    {"quorate_numeric_round", 1, call_numeric<round_exact<kHalfAwayFromZero>, keep_non_finite>},
+    {"quorate_numeric_round", 2, call_numeric<round_exact<kHalfAwayFromZero>, keep_non_finite>},
+    {"quorate_numeric_trunc", 1, call_numeric<round_exact<kTowardZero>, keep_non_finite>},
+    {"quorate_numeric_trunc", 2, call_numeric<round_exact<kTowardZero>, keep_non_finite>},
+    {"quorate_numeric_sqrt", 1, call_numeric<compute_exact<compute_square_root>, take_non_finite_root>},
+    {"quorate_numeric_exp", 1,
+     call_numeric<compute_exact<compute_exponential>, apply_to_representatives<quorate_exp>>},
+    {"quorate_numeric_ln", 1,
+     call_numeric<compute_exact<compute_natural_logarithm>, take_non_finite_logarithm>},
+    {"quorate_numeric_log", 2, call_numeric<compute_exact<compute_logarithm>, take_non_finite_logarithm>},
+    {"quorate_numeric_power", 2, call_numeric<compute_exact<compute_power>, raise_non_finite>},
     // Definitions that earlier releases stored call these, which return the stored form if there is one.
     {"quorate_add", 2, call_strict<compute_stored<std::plus{}>>},
     {"quorate_subtract", 2, call_strict<compute_stored<std::minus{}>>},

@@ -16,8 +16,10 @@ class NumericVariance {
  public:
   void add_row(Arguments arguments) {
     if (is_null(arguments[0])) return;
-    const Decimal term = Decimal::convert_from_value(arguments[0]);
     ++count_;
+    is_finite_ &= !find_non_finite(arguments[0]);
+    if (!is_finite_) return;
+    const Decimal term = Decimal::convert_from_value(arguments[0]);
     sum_ = sum_ + term;
     square_sum_ = square_sum_ + term * term;
   }
@@ -25,6 +27,7 @@ class NumericVariance {
   Value compute_result() const {
     constexpr int kGuardDigits = 20;
     if (count_ < (is_sample ? 2 : 1)) return {};
+    if (!is_finite_) return kNanText;
     const Decimal dividend = Decimal(count_) * square_sum_ - sum_ * sum_;
     if (dividend.is_zero()) return "0";
     const Decimal variance = dividend / (Decimal(count_) * Decimal(is_sample ? count_ - 1 : count_));
@@ -39,6 +42,7 @@ class NumericVariance {
   int64_t count_ = 0;
   Decimal sum_;
   Decimal square_sum_;
+  bool is_finite_ = true;
 };
 
 // The sums of Youngs and Cramer: `xx`, `yy` and `xy` are those of the products of deviations from the means.
@@ -59,8 +63,8 @@ class FloatStatistic {
  public:
   void add_row(Arguments arguments) {
     if (std::ranges::any_of(arguments, is_null)) return;
-    const double x = get_float_argument(arguments.back());
-    const double y = get_float_argument(arguments.front());
+    const double x = get_float_or_nan_argument(arguments.back());
+    const double y = get_float_or_nan_argument(arguments.front());
     const double earlier_count = sums_.count++;
     sums_.x = add_floats(sums_.x, x);
     sums_.y = add_floats(sums_.y, y);
@@ -74,13 +78,16 @@ class FloatStatistic {
       sums_.yy += y_deviation * y_deviation * scale;
       sums_.xy += x_deviation * y_deviation * scale;
     }
-    if (!std::isfinite(x_deviation + y_deviation + sums_.xx + sums_.yy))
+    if (std::isfinite(sums_.x) && std::isfinite(sums_.y) &&
+        !std::isfinite(x_deviation + y_deviation + sums_.xx + sums_.yy))
       throw SqlException(sqlstate::kNumericValueOutOfRange, "value out of range: overflow");
+    if (!std::isfinite(x)) sums_.xx = sums_.xy = NAN;
+    if (!std::isfinite(y)) sums_.yy = sums_.xy = NAN;
   }
 
   Value compute_result() const {
     const std::optional<double> result = sums_.count == 0 ? std::nullopt : statistic(sums_);
-    return result ? *result : Value();
+    return result ? make_float_value(*result) : Value();
   }
 
  private:

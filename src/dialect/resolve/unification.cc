@@ -274,6 +274,10 @@ ValueType Coercer::convert_to_common_type(Values values, std::string_view constr
   if (const auto single = std::ranges::find(values, kSingleChar, &Expression::get_type);
       single != values.end() && common.type.type != kSingleChar)
     common.mismatch = *single;
+  // So does a time to an interval.
+  if (const auto time = std::ranges::find(values, kTime, &Expression::get_type);
+      time != values.end() && common.type.type == kInterval)
+    common.mismatch = *time;
   if (common.mismatch != nullptr) {
     cursor_.throw_error(
         common.mismatch->range.begin, sqlstate::kDatatypeMismatch,

@@ -58,6 +58,8 @@ std::vector<Signature> list_text_signatures() {
       {"num_nulls num_nonnulls", {kAsText}, kInt4, kPrefixedName, kVariadic},
       {"unistr", {kText}, kText, kPrefixedName},
       {"bit_count", {kBytea}, kInt8, kPrefixedName},
+      // As PostgreSQL's for bit strings, it makes a call with an argument of unknown type ambiguous.
+      {"bit_count", {kInterval}, kInt8, "", kUndefined},
       {"similar_to_escape", {kText}, kText, kPrefixedName},
       {"similar_to_escape", {kText, kText}, kText, kPrefixedName},
       {"length", {kBytea}, kInt4},

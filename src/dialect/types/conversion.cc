@@ -20,6 +20,7 @@
 #include "dialect/types/json_reader.h"
 #include "dialect/types/jsonb.h"
 #include "dialect/types/network_address.h"
+#include "dialect/types/non_finite.h"
 #include "dialect/types/record.h"
 #include "dialect/types/wire_format.h"
 
@@ -90,9 +91,7 @@ void convert_to_float(Value& value, Type type) {
   } else {
     value = double{read_number<Float>(value, type)};
   }
-  if (std::isnan(std::get<double>(value))) {
-    throw SqlException(sqlstate::kNumericValueOutOfRange, "NaN is not supported");
-  }
+  value = make_float_value(std::get<double>(value));
 }
 
 // Keeps the first byte. One that is not ASCII is written as an octal escape.
@@ -124,6 +123,14 @@ void convert_to_boolean(Value& value) {
 }
 
 void convert_to_numeric(Value& value, const DeclaredType& type) {
+  if (const std::optional<double> real = find_non_finite(value)) {
+    if (std::isinf(*real) && type.length >= 0)
+      throw SqlException(sqlstate::kNumericValueOutOfRange,
+                         fmt::format("numeric field overflow: type {} cannot hold an infinite value",
+                                     format_type_name(type)));
+    value = format_non_finite(*real);
+    return;
+  }
   Decimal decimal = Decimal::convert_from_value(value);
   if (type.length >= 0) {
     decimal = decimal.round_to_scale(type.scale);
@@ -237,6 +244,8 @@ void prepare_text_source(std::string& text, Type source, const DeclaredType& dec
 void round_to_integer(Value& value, Type source) {
   if (source == Type::kNumeric) {
     value = Decimal::convert_from_value(value).round_to_scale(0).convert_to_value();
+  } else if (is_float_type(source) && is_nan_text(value)) {
+    throw_out_of_range(value, Type::kInt8);
   } else if (const auto* real = std::get_if<double>(&value)) {
     if (std::isinf(*real)) throw_out_of_range(value, Type::kInt8);
     value = fmt::format("{:.0f}", *real);
@@ -246,7 +255,7 @@ void round_to_integer(Value& value, Type source) {
 // A REAL becomes a NUMERIC with the digits that any float preserves.
 std::string format_float4_digits(Value value) {
   convert_value(value, Type::kFloat4);
-  return fmt::format("{:.{}g}", std::get<double>(value), std::numeric_limits<float>::digits10);
+  return fmt::format("{:.{}g}", get_stored_float(value), std::numeric_limits<float>::digits10);
 }
 
 // Replaces a value whose stored form would be misread as `target`.
@@ -433,7 +442,9 @@ std::optional<std::string> convert_to_decimal_digits(std::string_view text) {
 }
 
 void convert_to_exact_numeric(Value& value, int32_t min_scale) {
-  if (!std::holds_alternative<Null>(value)) value = Decimal::convert_from_value(value).format_text(min_scale);
+  if (std::holds_alternative<Null>(value)) return;
+  const std::optional<double> real = find_non_finite(value);
+  value = real ? format_non_finite(*real) : Decimal::convert_from_value(value).format_text(min_scale);
 }
 
 void convert_result_value(Value& value, const DeclaredType& type) {
@@ -460,7 +471,8 @@ void assign_value(Value& value, Type source, const DeclaredType& target, TimeZon
     return convert_elements(value, source, target, zone, assign_value);
   prepare_source(value, source, target, zone);
   convert_value(value, target);
-  if (const auto* text = std::get_if<std::string>(&value); text != nullptr && target.type == Type::kNumeric) {
+  if (const auto* text = std::get_if<std::string>(&value);
+      text != nullptr && target.type == Type::kNumeric && *text != kNanText) {
     throw SqlException(Error{.sqlstate = sqlstate::kNumericValueOutOfRange,
                              .message = fmt::format("numeric value {} exceeds the limit of {} digits", *text,
                                                     limits::kMaxNumericDigits),
@@ -480,7 +492,7 @@ void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone 
     return convert_integer_bytes(value, source == Type::kBytea ? target.type : source);
   if (source == Type::kFloat4 && target.type == Type::kNumeric)
     return cast_value(value = format_float4_digits(value), Type::kText, target);
-  if (target.type == Type::kNumeric && target.length < 0) {
+  if (target.type == Type::kNumeric && target.length < 0 && !find_non_finite(value)) {
     value = Decimal::convert_from_value(value).round_to_storable().convert_to_value();
   } else if (target.type == Type::kNumeric) {
     return convert_value(value, target);

@@ -10,6 +10,8 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/conversion.h"
+#include "dialect/types/non_finite.h"
 
 namespace quorate::sql {
 namespace {
@@ -91,6 +93,11 @@ Integer divide_rounded(const Integer& dividend, const Integer& divisor, Decimal:
 
 void throw_division_by_zero() {
   throw SqlException(sqlstate::kDivisionByZero, "division by zero");
+}
+
+void throw_non_finite(double real) {
+  throw SqlException(sqlstate::kFeatureNotSupported,
+                     fmt::format("{} is not supported in this operation", format_non_finite(real)));
 }
 
 void throw_numeric_overflow() {
@@ -175,6 +182,12 @@ Decimal Decimal::convert_from_value(const Value& value) {
   const auto& text = std::get<std::string>(value);
   if (const auto word = parse_short_decimal(text)) return {Unchecked(), word->coefficient, word->scale};
   if (std::optional<Decimal> decimal = parse_text(strip_whitespace(text))) return std::move(*decimal);
+  if (const std::optional<double> real = find_non_finite(value)) throw_non_finite(*real);
+  std::string_view digits = strip_whitespace(text);
+  if (!digits.starts_with("+-")) consume_prefix(digits, "+");
+  if (const std::optional<std::string> plain_digits = convert_to_decimal_digits(digits)) {
+    if (std::optional<Decimal> decimal = parse_text(*plain_digits)) return std::move(*decimal);
+  }
   throw SqlException(sqlstate::kInvalidTextRepresentation,
                      "invalid input syntax for type numeric: " + quote_for_message(text));
 }

@@ -87,5 +87,6 @@ int choose_inexact_scale(int exponent, int operand_scale);
 
 [[noreturn]] void throw_division_by_zero();
 [[noreturn]] void throw_numeric_overflow();
+[[noreturn]] void throw_non_finite(double real);
 
 }  // namespace quorate::sql

@@ -1,7 +1,7 @@
 // Type names, and the conversion of values to each type's canonical stored form:
 //
 //   integers, BOOLEAN        int64_t; a boolean is 0 or 1
-//   floats                   double, never NaN; that of a REAL equals a float
+//   floats                   double; that of a REAL equals a float. For NaN, see non_finite.h
 //   NUMERIC                  int64_t if integral, else the double nearest to a decimal of up to 15 digits
 //   NUMERIC with is_exact    "1.50": all digits, without an exponent
 //   TEXT, VARCHAR, JSON      valid UTF-8 without NUL, unchanged

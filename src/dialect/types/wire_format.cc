@@ -24,6 +24,7 @@
 #include "dialect/types/interval.h"
 #include "dialect/types/interval_style.h"
 #include "dialect/types/network_address.h"
+#include "dialect/types/non_finite.h"
 #include "dialect/types/record.h"
 
 namespace quorate::sql {
@@ -33,6 +34,9 @@ constexpr uint8_t kJsonbVersion = 1;
 constexpr uint8_t kIpv4Family = 2;
 constexpr uint8_t kIpv6Family = 3;
 constexpr uint16_t kNumericNegative = 0x4000;
+// The other values of a binary NUMERIC's sign.
+constexpr auto kNumericWords = std::to_array<std::pair<uint16_t, std::string_view>>(
+    {{0xc000, kNanText}, {0xd000, "Infinity"}, {0xf000, "-Infinity"}});
 constexpr int kNumericGroupDigits = 4;  // A binary NUMERIC has digits in base 10,000.
 
 class BinaryReader {
@@ -77,9 +81,11 @@ std::string read_numeric(BinaryReader& reader) {
   const auto weight = reader.read_integer<int16_t>();
   const auto sign = reader.read_integer<uint16_t>();
   const auto display_scale = reader.read_integer<uint16_t>();
-  if (sign != 0 && sign != kNumericNegative) {
-    throw SqlException(sqlstate::kNumericValueOutOfRange, "numeric NaN and infinity are not supported");
+  for (const auto& [word_sign, word] : kNumericWords) {
+    if (sign == word_sign) return std::string(word);
   }
+  if (sign != 0 && sign != kNumericNegative)
+    throw SqlException(sqlstate::kInvalidBinaryRepresentation, "invalid sign in a binary numeric");
   std::string digits;
   for (uint16_t index = 0; index < group_count; ++index) {
     const auto group = reader.read_integer<uint16_t>();
@@ -118,10 +124,14 @@ bool is_formatted_numeric(std::string_view text) {
 std::string format_numeric(const Value& value) {
   if (const auto* text = std::get_if<std::string>(&value); text != nullptr && is_formatted_numeric(*text))
     return *text;
+  if (const std::optional<double> real = find_non_finite(value)) return format_non_finite(*real);
   return Decimal::convert_from_value(value).format_text();
 }
 
 void append_numeric(std::string& output, std::string_view text) {
+  for (const auto& [sign, word] : kNumericWords) {
+    if (text == word) return append_integer<uint64_t>(output, uint64_t{sign} << 16);
+  }
   const bool is_negative = consume_prefix(text, "-");
   const auto parts = split_once(text, '.');
   const auto make_padding = [](std::string_view digits) {
@@ -340,7 +350,7 @@ bool is_between_floats(std::string_view text) {
 // It has an exponent from 1e15 for a double, and from 1e6 for a float.
 template <typename Float>
 std::string format_float(Float real) {
-  if (std::isinf(real)) return real < 0 ? "-Infinity" : "Infinity";
+  if (!std::isfinite(real)) return format_non_finite(real);
   if (std::abs(real) < (std::is_same_v<Float, float> ? 1e6 : 1e15)) return fmt::to_string(real);
   std::array<char, 32> buffer{};
   std::string text(buffer.begin(),
@@ -395,8 +405,10 @@ void append_text_value(std::string& output, const Value& value, Type type, TimeZ
     output += get_converted_value(value, type) == Value(int64_t{1}) ? 't' : 'f';
   } else if (type == Type::kNumeric) {
     output += format_numeric(value);
+  } else if (is_float_type(type) && is_nan_text(value)) {
+    output += kNanText;
   } else if (type == Type::kFloat4) {
-    output += format_float(static_cast<float>(std::get<double>(get_converted_value(value, type))));
+    output += format_float(static_cast<float>(get_stored_float(get_converted_value(value, type))));
   } else if (!is_storage_class_allowed(type, value.index())) {
     append_text_value(output, get_converted_value(value, type), type);
   } else if (type == Type::kInterval) {
@@ -421,11 +433,11 @@ void append_text_value(std::string& output, const Value& value, Type type, TimeZ
 
 void append_binary_value(std::string& output, const Value& value, Type type) {
   if (type == Type::kNumeric) return append_numeric(output, format_numeric(value));
-  if (!is_storage_class_allowed(type, value.index())) {
+  if (!is_float_type(type) && !is_storage_class_allowed(type, value.index())) {
     return append_binary_value(output, get_converted_value(value, type), type);
   }
   const auto get_integer = [&] { return std::get<int64_t>(get_converted_value(value, type)); };
-  const auto get_real = [&] { return std::get<double>(get_converted_value(value, type)); };
+  const auto get_real = [&] { return get_stored_float(get_converted_value(value, type)); };
   const auto get_time = [&] { return parse_datetime(std::get<std::string>(value), type); };
   switch (type) {
     case Type::kBoolean:

@@ -57,7 +57,7 @@ TEST(WireFormatTest, RefusesValuesThatDoNotFit) {
       {kInt8, "1,000", "22P02"},
       {kInt8, "9223372036854775808", "22003"},
       {kInt2, "32768", "22003"},
-      {kFloat8, "NaN", "22003"},
+
       {kFloat8, "1e999", "22003"},
       {kNumeric, "1.2.3", "22P02"},
       {kDate, "the first", "22007"},

@@ -27,6 +27,7 @@ INSERT INTO w (s) VALUES ('a'), ('a'), ('b'); DELETE FROM w WHERE ctid NOT IN (S
 SELECT NULL ?| '{a}';
 SELECT NULL @> '{}';
 SELECT ARRAY[]::oidvector;
+SELECT coalesce(tm, INTERVAL '1 day') FROM t;
 SELECT id FROM t FETCH FIRST 2 ROWS WITH TIES;
 SELECT id FROM t ORDER BY id FETCH FIRST -1 ROWS WITH TIES;
 SELECT * FROM json_to_record('{"a": "bc"}') AS r (a varchar(1));
