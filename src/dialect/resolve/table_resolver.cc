@@ -1,4 +1,5 @@
 // Translates CREATE TABLE and ALTER TABLE.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "base/limits.h"
@@ -6,9 +7,12 @@
 #include "dialect/catalog/enums.h"
 #include "dialect/catalog/key_ranks.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/catalog/stored_columns.h"
 #include "dialect/functions/collations.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
+#include "dialect/resolve/key_options.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/table_checks.h"
@@ -183,6 +187,19 @@ void add_key_ranks(const TokenCursor& cursor, Rewriter& rewriter, const TableDef
   }
 }
 
+// Checks and generated columns are translated before the table exists.
+TextCollation get_locale_collation(TokenCursor& cursor, const ColumnDefinition& column) {
+  const absl::Cleanup restore_index = [&, index = cursor.get_index()] { cursor.set_index(index); };
+  cursor.set_index(column.type_range.end);
+  skip_terms_until(cursor, {",", "COLLATE"});
+  if (!cursor.accept_token("COLLATE")) return TextCollation::kDefault;
+  cursor.accept_sequence({"pg_catalog", "."});
+  const LocaleCode code = find_locale_code(cursor.read_name());
+  if (code != 0 && !is_text_type(column.type.type))
+    cursor.throw_unsupported(cursor.get_index() - 1, "the collation of a locale for this type");
+  return code != 0 ? make_collation(code, /*is_explicit=*/false) : TextCollation::kDefault;
+}
+
 // A double holds neither more digits nor each value's own scale.
 bool needs_exact_form(const DeclaredType& type) {
   return type.type == Type::kNumeric && (type.length > limits::kMaxNumericDigits || type.length < 0);
@@ -191,6 +208,8 @@ bool needs_exact_form(const DeclaredType& type) {
 // The type of the column that CREATE TABLE AS makes for a result column.
 DeclaredType choose_column_type(const ValueType& result) {
   DeclaredType type = result.declared;
+  if (type.type == Type::kName || type.type == Type::kNameArray)
+    type = {type.type == Type::kName ? Type::kText : Type::kTextArray};
   // A CHAR needs its length for the padding.
   if (type.type != Type::kChar) {
     type.length = result.modifier.length;
@@ -216,9 +235,11 @@ void Resolver::translate_create_table() {
   const TableReference name = parse_new_name();
   if (precedes_table_query(cursor_)) return translate_create_table_as(name.name);
   TableDefinition table = parser_.parse_table_definition();
+  const uint32_t elements_end = cursor_.get_index();
   rewriter_.erase_range(skip_storage_parameters(cursor_));
   if (cursor_.peek_token().is_any({"PARTITION", "INHERITS"}))
     cursor_.throw_unsupported(cursor_.get_index(), "partitioning or inheritance");
+  translate_key_options(cursor_, rewriter_, table, elements_end);
   translate_columns(table, {name.name});
 }
 
@@ -286,6 +307,7 @@ void Resolver::translate_alter_table() {
   parser_.parse_table_element(table);
   cursor_.expect_end();
   const Table& existing_table = get_table(name);
+  translate_key_options(cursor_, rewriter_, table, cursor_.get_index());
   translate_columns(table, get_source(name));
   if (table.columns.empty()) return;
   if (is_in_primary_key(table, table.columns.front())) {
@@ -317,7 +339,9 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
     }
     column.type.is_exact |= needs_exact_form(column.type);
     source.columns.push_back({.name = column.name,
-                              .type = {column.type, !column.type.is_exact},
+                              .type = {.declared = column.type,
+                                       .is_stored_form = !column.type.is_exact,
+                                       .collation = get_locale_collation(cursor_, column)},
                               .is_generated = column.generated_value.has_value()});
   }
   add_key_ranks(cursor_, rewriter_, table, context_.schema, context_.typing);
