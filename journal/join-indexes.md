@@ -58,4 +58,4 @@ The joins' earlier times are those reported for e1da65a, and were not measured a
 | a correlated `count(*)` | | 14 | 15,868 |
 
 Grouping still sorts all rows, so its temporary space grows with the table and not with the groups. The monthly report misses twice
-PostgreSQL's time: it parses and prints each timestamp, and sorts text keys. Hash aggregation is the next step.
+PostgreSQL's time: it parses and prints each timestamp, and sorts text keys. [Hash aggregation](report-speed.md) has since removed that.

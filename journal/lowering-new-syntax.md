@@ -32,7 +32,19 @@ So a lateral subquery becomes a correlated scalar subquery that packs its rows i
 ## Writes in `WITH`
 
 Each common table up to the last write is a statement of its own, whose rows are a packed parameter of the later ones. In PostgreSQL no part sees another's changes.
-Copying each changed table first would give that, but costs time in the table's size. So a part that reads or changes a table after a write to it is refused, with the hint to read it in an earlier `WITH` query.
+Copying each changed table first would give that, but costs time in the table's size. At first a part that used a table after a write to it was refused.
+That refused the get-or-create idiom and a transfer between two rows. Now a write whose table is named again also returns its new keys and its old rows, and a later
+part reads the table without those keys and with those rows. Still refused: views, triggers and cascades, whose changes the step does not return, and `DO UPDATE`.
+
+The steps hand their count of violated foreign keys on. `PRAGMA defer_foreign_keys` was rejected, because it also turns `RESTRICT` off.
+
+## `MERGE`
+
+One `WITH` query for each kind of match chooses the clause, and one write for each clause follows. The clause's own text is evaluated in its write, so literals,
+parameters and `DEFAULT` get their columns' types. Computing all values in the first query would have typed them as text.
+
+`RETURNING` needed a patch for the old row and for the tables of `UPDATE … FROM`. Evaluating the join again in a subquery was rejected: a queue's
+`FROM (SELECT … LIMIT 1 FOR UPDATE SKIP LOCKED)` gives another row the second time.
 
 ## What was wrong at first
 

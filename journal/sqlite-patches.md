@@ -22,3 +22,8 @@ different patches could join one cluster and diverge, and a build with a later S
 The source is now pinned by version and source ID, every patch must apply without fuzz, and peers compare a hash of the patched file.
 One of the 52 patches had been applying only with fuzz. Committing the amalgamation (9 MB) was rejected. Debian drops a version once it has
 a later one, so the script then downloads from SQLite's site; that path is tested only against a stand-in for `curl`.
+
+## Hunks that match twice
+
+A new patch moved 150 lines, and a hunk of a later one then applied, with no fuzz, to another opcode with the same two lines of context.
+Only a compiler error showed it. Six patches had such hunks. They now have more context, and a test requires each hunk to match one position.

@@ -6,12 +6,12 @@ pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", str
 
 
 @pytest.mark.parametrize("query", [
-    "SELECT (kind = 'number' AND n > 0)::int * rank() OVER () FROM (SELECT kind, value::int AS n FROM {}) q "
-    "ORDER BY 1 DESC LIMIT 1",
+    "SELECT (kind = 'number' AND n > 0)::int * rank() OVER () "
+    "FROM (SELECT kind, value::int + 1 AS n FROM {}) q ORDER BY 1 DESC LIMIT 1",
     "SELECT max((kind = 'number' AND n > 0)::int) FROM (SELECT 'word' AS kind) k "
-    "FULL JOIN (SELECT kind, value::int AS n FROM {}) q USING (kind)",
+    "FULL JOIN (SELECT kind, value::int + 1 AS n FROM {}) q USING (kind)",
 ])
-def test_guard_protects_a_cast(connection, unique_name, query):
+def test_guard_protects_a_computation(connection, unique_name, query):
     connection.execute(f"""CREATE TABLE {unique_name} (kind TEXT, value TEXT);
                            INSERT INTO {unique_name} VALUES ('number', '1'), ('word', 'a')""")
     assert connection.execute(query.format(unique_name)).fetchall() == [(1,)]
@@ -34,6 +34,13 @@ def test_index_serves_a_join(connection, unique_name, key, value):
     plan = connection.execute(f"""EXPLAIN QUERY PLAN
         SELECT (SELECT count(*) FROM {unique_name} WHERE {key} = {value}) FROM {unique_name} a""").fetchall()
     assert any(f"INDEX {unique_name}_index (" in row[3] for row in plan)
+
+
+def test_index_serves_a_condition_outside_a_lateral_subquery(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (id INT PRIMARY KEY, n INT)")
+    plan = connection.execute(f"""EXPLAIN QUERY PLAN SELECT total FROM {unique_name} a JOIN LATERAL
+        (SELECT id, a.n + n AS total FROM {unique_name}) b ON b.id = a.id""").fetchall()
+    assert any(row[3].startswith("SEARCH") for row in plan)
 
 
 def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_name):

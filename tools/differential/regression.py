@@ -1,8 +1,8 @@
 """Command line: runs PostgreSQL's regression files on PostgreSQL and on Quorate, and counts the outcomes.
 
 scripts/fetch_regression_files.sh downloads the files. Each gets a new database and a new node. PostgreSQL
-rolls back what Quorate refuses, so both keep the same data. A second database of PostgreSQL rolls back
-nothing. A statement counts if either database accepts it, so an earlier refusal does not hide it.
+rolls back what Quorate refuses, so both keep the same data. A second PostgreSQL server rolls back
+nothing. A statement counts if either server accepts it, so an earlier refusal does not hide it.
 """
 
 import argparse
@@ -55,7 +55,7 @@ class Result:
 class Servers(NamedTuple):
     postgres: pq.abc.PGconn
     quorate: pq.abc.PGconn
-    complete: pq.abc.PGconn  # The database of PostgreSQL that keeps what Quorate refuses.
+    complete: pq.abc.PGconn  # The PostgreSQL server that keeps what Quorate refuses.
 
 
 def split_statements(script: str) -> Iterator[str]:
@@ -110,7 +110,7 @@ def compare_statement(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn,
 
 
 def run_on_all(servers: Servers, statement: str) -> tuple[str, str] | None:
-    """Like compare_statement, but also runs the statement in the complete database."""
+    """Like compare_statement, but also runs the statement on the complete server."""
     is_valid = not isinstance(run_statement(servers.complete, statement), str)
     return compare_statement(servers.postgres, servers.quorate, statement) or (
         ("dependent", "") if is_valid else None)
@@ -135,13 +135,14 @@ def load_shared_tables(servers: Servers, directory: Path, has_indexes: bool) -> 
             run_on_all(servers, statement.replace(" int4_ops", "").replace(" name_ops", ""))
 
 
-def run_file(arguments: argparse.Namespace, connection_string: str, file_name: str) -> list[Result]:
+def run_file(arguments: argparse.Namespace, connection_string: str, complete_string: str,
+             file_name: str) -> list[Result]:
     with contextlib.ExitStack() as stack:
         deployment = stack.enter_context(Deployment(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
         deployment.start_nodes(arguments.binary)
         servers = Servers(*(pq.PGconn.connect(string.encode()) for string in (
             create_database(connection_string), deployment.nodes[0].connection_string,
-            create_database(connection_string))))
+            create_database(complete_string))))
         for connection in servers:
             stack.callback(connection.finish)
             run_statement(connection, "SET statement_timeout = '5s'")
@@ -181,8 +182,10 @@ def main() -> int:
     parser.add_argument("--groups", type=int, default=30, help="the number of frequent refusals to print")
     arguments = parser.parse_args()
     with (run_postgres(arguments.postgres) as connection_string,
+          run_postgres(arguments.postgres) as complete_string,
           ProcessPoolExecutor(arguments.processes) as pool):
-        parts = pool.map(functools.partial(run_file, arguments, connection_string), arguments.files)
+        parts = pool.map(functools.partial(run_file, arguments, connection_string, complete_string),
+                         arguments.files)
         results = [result for part in parts for result in part]
     print_report(results, arguments)
     return int(any(result.outcome == "different" for result in results))

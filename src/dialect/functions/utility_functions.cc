@@ -1,4 +1,4 @@
-// Functions on UUIDs and sizes, and calls with VARIADIC.
+// Functions on UUIDs, sizes and encodings, and calls with VARIADIC.
 #include <fmt/format.h>
 
 #include <boost/endian/conversion.hpp>
@@ -51,6 +51,15 @@ Value decode_escapes(Arguments arguments) {
   return decode_unicode_escapes(get_text_argument(arguments[0]), '\\', /*allows_letter_forms=*/true);
 }
 
+// Takes a value and the OID of its type.
+Value encode_binary(Arguments arguments) {
+  const Type type = get_type_from_oid(static_cast<uint32_t>(get_integer_argument(arguments[1])));
+  convert_value(arguments[0], type);
+  Blob blob;
+  append_binary_value(blob.bytes, arguments[0], type);
+  return blob;
+}
+
 Value call_function(const Value& name, Arguments arguments) {
   for (const ScalarFunction& function : get_scalar_functions()) {
     if (name == Value(function.name) && function.name != std::string_view("quorate_spread") &&
@@ -88,6 +97,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_uuid_extract_timestamp", 1, call_strict<extract_uuid_time>},
     {"quorate_pg_size_pretty", 1, call_strict<format_size>},
     {"quorate_unistr", 1, call_strict<decode_escapes>},
+    {"quorate_send", 2, call_strict<encode_binary>},
     {"quorate_spread", -1, spread_array, /*uses_time_zone=*/true},
 });
 

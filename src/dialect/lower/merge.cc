@@ -179,6 +179,9 @@ class MergeLowering {
 }  // namespace
 
 void lower_merge(const Write& write, const Source& target, const TokenCursor& cursor) {
+  if (std::ranges::any_of(write.common_tables, &CommonTable::is_recursive))
+    cursor.throw_error(write.first_token_index, sqlstate::kSyntaxError,
+                       "WITH RECURSIVE is not supported for MERGE statement");
   restart_translation(cursor, {{write.block.range, MergeLowering(write, target, cursor).format_statement()}});
 }
 

@@ -34,6 +34,48 @@ void rename_columns(Source& source, const std::vector<std::string>& names) {
   }
 }
 
+// Splits the translation of a cast of a column into the text before the column, the column and the text after
+// it.
+std::optional<std::array<std::string, 3>> split_column_cast(std::string_view sql) {
+  Tokenizer tokenizer(sql, ParameterSyntax::kSqlite);
+  Token first = tokenizer.read_token();
+  Token next = tokenizer.read_token();
+  if (!next.is("(")) return std::nullopt;
+  for (; next.is("("); next = tokenizer.read_token()) {
+    if (!first.is_any({"quorate_cast", "quorate_local_cast", "quorate_numeric"})) return std::nullopt;
+    first = tokenizer.read_token();
+  }
+  while (next.is(".") || next.is_identifier()) next = tokenizer.read_token();
+  if (!first.is_identifier() || !next.is(",")) return std::nullopt;
+  return std::array{std::string(sql.begin(), first.text.begin()),
+                    std::string(first.text.begin(), next.text.begin()),
+                    std::string(next.text.begin(), sql.end())};
+}
+
+// Under a window function or an outer join, SQLite computes a subquery's columns for all rows, although a
+// condition may guard their use. So a cast of a column, which may fail, moves from `query` to each reference.
+void defer_column_casts(const Query& query, Source& source, const QueryBlock& outer,
+                        const TokenCursor& cursor, Rewriter& rewriter) {
+  const QueryBlock& block = query.blocks.front();
+  bool is_materialized = false;
+  for (uint32_t index = outer.range.begin; index < outer.range.end; ++index)
+    is_materialized |= cursor.get_token(index).is_any({"OVER", "FULL", "LEFT", "RIGHT"});
+  if (!is_materialized || query.blocks.size() > 1 || block.is_distinct || !block.terms.empty() ||
+      !block.ordering_terms.empty() || block.items.size() != source.columns.size() ||
+      !std::ranges::all_of(block.items, [](const ResultItem& item) { return item.expression.has_value(); }))
+    return;
+  for (size_t index = 0; index < block.items.size(); ++index) {
+    const Expression& cast = *block.items[index].expression;
+    if (cast.kind != ExpressionKind::kCast || cast.operands.front().kind != ExpressionKind::kColumn) continue;
+    const TokenRange range = cast.operands.front().range;
+    const auto parts = split_column_cast(rewriter.render_range(range));
+    if (!parts) continue;
+    rewriter.overwrite_range(range, (*parts)[1]);
+    source.columns[index].substitute =
+        (*parts)[0] + source.format_reference(source.columns[index]) + (*parts)[2];
+  }
+}
+
 // The one source that an alias makes of a join's.
 Source merge_sources(std::span<const Source> sources, std::string alias) {
   Source merged{std::move(alias)};
@@ -165,6 +207,8 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
                        fmt::format("table name {} specified more than once", quote_for_message(source.name)));
   }
   if (table.join == nullptr) write_alias(table, source, scope);
+  if (table.query != nullptr && !table.is_lateral && scope.block != nullptr && has_strict_typing())
+    defer_column_casts(*table.query, source, *scope.block, cursor_, rewriter_);
   has_renamed_columns_ |= !table.column_names.empty();
   rename_columns(source, table.column_names);
   scope.sources.push_back(std::move(source));

@@ -135,7 +135,7 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
     case ExpressionKind::kFunction:
       if (const std::string name = get_name(expression); name.starts_with(kLoweredCallPrefix)) {
         if (name.starts_with("?variadic:")) return std::string(split_once(name, ':').second);
-if (name == "?field" || name == "?named")
+        if (name == "?field" || name == "?named")
           return unquote_token(cursor_.get_token(expression.operands.back().token_index));
         if (name == "?subscript" || name == "?slice")
           return find_own_name(expression.operands.front(), scope);

@@ -45,6 +45,11 @@ std::vector<Signature> list_general_signatures() {
       {"random", {kNumeric, kNumeric}, kNumeric, "", kUnsupported},
       {"pg_size_pretty", {kInt8}, kText, kPrefixedName},
       {"pg_size_pretty", {kNumeric}, kText, kPrefixedName},
+      {"int4send", {kInt4}, kBytea, "quorate_send({0}, 23)"},
+      {"int8send", {kInt8}, kBytea, "quorate_send({0}, 20)"},
+      {"float4send", {kFloat4}, kBytea, "quorate_send({0}, 700)"},
+      {"float8send", {kFloat8}, kBytea, "quorate_send({0}, 701)"},
+      {"uuid_send", {kUuid}, kBytea, "quorate_send({0}, 2950)"},
 
       // A call with VARIADIC. See utility_functions.cc.
       {"?variadic:concat", {kAnyArray}, kText, "quorate_spread('quorate_concat', {0})", kPassesType},

@@ -63,9 +63,9 @@ bool may_read_settings(const TokenCursor& cursor) {
     if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
     if (equals_ignoring_case(name.text.substr(0, 3), "pg_")
             ? to_lower(name.text).find("_advisory_") == std::string::npos
-            : name.is_any({"information_schema", "current_setting", "current_database", "current_catalog", "current_schemas",
-                           "current_schema", "set_config", "to_regclass", "to_regtype", "has_table_privilege",
-                           "regclass", "regtype", "format_type"}))
+            : name.is_any({"information_schema", "current_setting", "current_database", "current_catalog",
+                           "current_schemas", "current_schema", "set_config", "to_regclass", "to_regtype",
+                           "has_table_privilege", "regclass", "regtype", "format_type"}))
       return true;
   }
   return false;
