@@ -1,5 +1,4 @@
-// Functions on UUIDs, sizes and encodings, and calls with VARIADIC.
-#include <fmt/format.h>
+// Functions on UUIDs and encodings, and calls with VARIADIC.
 
 #include <boost/endian/conversion.hpp>
 
@@ -8,7 +7,6 @@
 #include "dialect/functions/text.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
-#include "dialect/types/decimal.h"
 #include "dialect/types/wire_format.h"
 
 namespace quorate::sql {
@@ -31,20 +29,6 @@ Value extract_uuid_time(Arguments arguments) {
   const auto tick_count =
       static_cast<int64_t>(word >> 32 | (word >> 16 & 0xffff) << 32 | (word & 0xfff) << 48);
   return format_timestamp(kGregorianEpochUs + tick_count / 10);
-}
-
-// Uses the first unit in which the rounded size is below 10,240.
-Value format_size(Arguments arguments) {
-  const Decimal size = Decimal::convert_from_value(arguments[0]);
-  const Decimal limit(10 * 1024);
-  if (size.get_magnitude() < limit) return size.format_text() + " bytes";
-  Decimal unit(1);
-  for (const std::string_view name : {"kB", "MB", "GB", "TB", "PB"}) {
-    unit = unit * Decimal(1024);
-    const Decimal count = (size.round_to_scale(size.get_scale() + 60) / unit).round_to_scale(0);
-    if (count.get_magnitude() < limit || name == "PB") return fmt::format("{} {}", count.format_text(), name);
-  }
-  return {};
 }
 
 Value decode_escapes(Arguments arguments) {
@@ -95,7 +79,7 @@ Value spread_array(Arguments arguments) {
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_uuid_extract_version", 1, call_strict<extract_uuid_version>},
     {"quorate_uuid_extract_timestamp", 1, call_strict<extract_uuid_time>},
-    {"quorate_pg_size_pretty", 1, call_strict<format_size>},
+
     {"quorate_unistr", 1, call_strict<decode_escapes>},
     {"quorate_send", 2, call_strict<encode_binary>},
     {"quorate_spread", -1, spread_array, /*uses_time_zone=*/true},

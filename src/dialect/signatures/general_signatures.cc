@@ -43,8 +43,6 @@ std::vector<Signature> list_general_signatures() {
       {"random", {kInt4, kInt4}, kInt4, "quorate_random_between"},
       {"random", {kInt8, kInt8}, kInt8, "quorate_random_between"},
       {"random", {kNumeric, kNumeric}, kNumeric, "", kUnsupported},
-      {"pg_size_pretty", {kInt8}, kText, kPrefixedName},
-      {"pg_size_pretty", {kNumeric}, kText, kPrefixedName},
       {"int4send", {kInt4}, kBytea, "quorate_send({0}, 23)"},
       {"int8send", {kInt8}, kBytea, "quorate_send({0}, 20)"},
       {"float4send", {kFloat4}, kBytea, "quorate_send({0}, 700)"},
