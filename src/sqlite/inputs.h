@@ -27,6 +27,7 @@ class Inputs {
 
   // Constant within a transaction.
   int64_t get_time_us();
+  void set_time_us(int64_t time_us) { time_us_ = time_us; }
   // Constant within a statement, and not below get_time_us.
   int64_t get_statement_time_us();
   // Begins at get_statement_time_us, and rises by 1 with each call.
