@@ -358,7 +358,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"current_schemas", {{kBoolean}}, kTextArray, list_current_schemas},
       {"current_schema", {{}}, kText, get_current_schema},
       {"current_setting", {{kText}, {kText, kBoolean}}, kText, get_setting},
-      {"current_database",
+      {"current_database current_catalog",
        {{}},
        kText,
        [](Context context, Arguments) -> Value { return context.get_database_name(); }},
