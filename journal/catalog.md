@@ -32,3 +32,21 @@ after each `ADD COLUMN`, which would otherwise rewrite the table.
 
 `ANALYZE` also visited tables in an order that followed `malloc_usable_size`. That is constant with jemalloc, which the server uses, but varied in the
 unit tests, with glibc. [A patch](../patches/sqlite/hash-table-size.patch) removes the dependency.
+
+## Functions and collations
+
+**A SQL function is inlined** by a lowering. So it needs no interpreter, an index can hold it, and the planner sees through it. A body that is one expression is substituted, unless an argument is volatile. Any other
+gets its arguments from an enclosing query, which gives PostgreSQL's rule that a column hides a parameter. The price is no recursion and no writes.
+
+**A locale's collation applies only to orderings,** like an enum's. Equality stays that of bytes, as in PostgreSQL, so no index depends on ICU.
+
+**The type `name` is real.** It was described as `text`, but node-postgres parses a `text[]` and leaves a `name[]` as a string, which Sequelize then splits itself.
+
+## What remains
+
+- A view or an index of a release up to e1da65a has no source, and `pg_dump` shows its translation. An inverse translator cannot be verified, because today's translation of the right source differs from the stored one.
+- `DROP DATABASE` is refused. Request IDs and jobs would outlive it, so a retry in the new database would get a result from the old one.
+- Django's suite fails 7 of 4,335 tests: options of `EXPLAIN` (3), a plain write that does not wait for `FOR UPDATE` (2), a back reference in a regular expression, and `jsonb_path_query`. Of the 1,053 tests of `schema migrations introspection inspectdb`, 9 get `0A000`, 4 of them for `CREATE COLLATION`.
+- SQLAlchemy's suite fails 25 of 1,550: `timetz` (6), tables without columns (5), `WITH TIES` (3), `INTERVAL (9)` (3), the reported isolation level (3), arrays of two dimensions (2), the collation `POSIX` (2), and a sequence's `CACHE`, which is always 1. If materialized views are not switched off, the fixture of 749 reflection tests fails.
+- `drizzle-kit push` and `pull` stop at `= ANY ('{int,int8,int2}'::regtype[])`. pg-boss needs `bit(n)`, PL/pgSQL and partitions.
+- Domains, composite types, `currval`, `lastval` and writes through simple views are refused.

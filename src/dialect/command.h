@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/types.h"
 #include "dialect/types/value.h"
 
 namespace quorate {
@@ -15,6 +16,9 @@ class MemoryLease;
 }  // namespace quorate
 
 namespace quorate::sql {
+
+class ResultStream;
+class StreamDigest;
 
 using Digest = std::array<uint8_t, 16>;
 using RandomSeed = std::array<uint8_t, 32>;
@@ -29,6 +33,13 @@ inline std::string make_sequence_key(std::string_view name) {
   return 's' + std::string(name);
 }
 
+// All pages that a query has read, on the committed snapshot of `index`, at a node with that page layout.
+struct PageReadSet {
+  uint64_t layout_id = 0;
+  Index index;
+  std::vector<uint32_t> pages;
+};
+
 // What a statement of an interactive block consumed and returned on the client's node. The master
 // executes it with the same inputs, and another result gives 40001.
 struct Expectation {
@@ -41,6 +52,12 @@ struct Expectation {
   std::optional<int64_t> statement_time_us;
   // It has succeeded, and has read only pages. So only the master needs to repeat it.
   bool is_pure_read = false;
+  // Of a pure read before the block's first write. If these pages are unchanged, the master skips it too.
+  std::optional<PageReadSet> read_set;
+  // Unless it is 0, the result had a stream, and `result_digest` covers this many batches.
+  uint64_t streamed_batch_count = 0;
+  Unencoded<std::shared_ptr<const StreamDigest>>
+      stream_digest;  // On the client's node, it has their newest values.
 };
 
 struct SessionSetting {
@@ -52,6 +69,9 @@ struct SessionSetting {
 
 // Properties of the session that Statement::settings carries beside the real settings.
 inline constexpr const char* kDatabaseSetting = "quorate.database";
+inline constexpr const char* kTemporarySchemaSetting = "quorate.temporary_schema";
+// Present if the session has applied ParsedStatement::setting_changes.
+inline constexpr const char* kAppliedChangesSetting = "quorate.has_applied_changes";
 inline constexpr const char* kProcessIdSetting = "quorate.backend_pid";
 
 struct Statement {
@@ -65,6 +85,7 @@ struct Statement {
   std::string time_zone;                 // The session's TimeZone setting, or empty for UTC.
   Unencoded<bool> is_read_only;          // Whether a write must fail when it runs on the client's node.
   std::vector<SessionSetting> settings;  // Empty unless ParsedStatement::reads_settings.
+  std::string step;  // Empty, or an encoded Step. No client can set it. See sql/long_changes/steps.h.
 };
 
 // One write transaction.
@@ -85,6 +106,9 @@ struct StatementResult {
   // Of a large result: its part of the working memory pool, which lasts as long as the result.
   Unencoded<std::shared_ptr<MemoryLease>> lease;
   Unencoded<bool> is_repeated{};  // It is the recorded result of an earlier attempt with its request ID.
+  // If it is set, more rows may follow `values`, and `tag` does not count them.
+  Unencoded<std::shared_ptr<ResultStream>> stream;
+  Unencoded<Duration> step_duration{};  // How long a Statement::step took on this node.
 };
 
 // With an error, nothing took effect, and `statements` holds the results before the failing statement.

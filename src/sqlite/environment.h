@@ -60,6 +60,12 @@ class Environment {
   // Cancels or terminates `session`. Returns false if it is gone.
   virtual bool signal_session(const SessionActivity& /*session*/, bool /*terminates*/) { return false; }
 
+  // Whether the execution is a read or a block on its client's node.
+  virtual bool is_local() const { return false; }
+  // Called when a local query's rows fill a batch of `batch_bytes`. If it returns true, the query is
+  // suspended: see Executor::detach_query.
+  virtual bool try_begin_stream(size_t /*batch_bytes*/) { return false; }
+
   // Called every few thousand virtual machine steps. Throws SqlException to stop the execution.
   virtual void check_interrupt() = 0;
 
@@ -68,6 +74,11 @@ class Environment {
 
   // Whether the execution repeats a log entry, whose expectations the master has checked.
   virtual bool is_log_replay() const { return false; }
+  // On a client's node: PageReadSet::layout_id.
+  virtual std::optional<uint64_t> find_layout_id() { return std::nullopt; }
+  // On the master: if the execution's snapshot has the same schema and the same contents of these pages,
+  // counts them as read, and returns true.
+  virtual bool try_adopt_reads(const PageReadSet& /*read_set*/) { return false; }
 
   // An import creates tables in any order, and its definitions were written for SQLite.
   virtual bool is_import() const { return false; }

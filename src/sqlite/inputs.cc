@@ -52,6 +52,7 @@ void Inputs::end_statement() {
   is_replaying_ = false;
   statement_time_us_.reset();
   statement_generator_.reset();
+  clock_call_count_ = 0;
   replayed_sequence_values_.clear();
 }
 
@@ -140,6 +141,22 @@ std::optional<int64_t> Inputs::take_replayed_value(std::string_view name) {
   const int64_t value = found->second.back();
   found->second.pop_back();
   return value;
+}
+
+bool Inputs::try_begin_stream(size_t batch_bytes) {
+  if (is_replaying_) return true;
+  return (recording_ == nullptr || recording_->sequence_values.empty()) &&
+         environment_->try_begin_stream(batch_bytes);
+}
+
+Inputs Inputs::fork_statement() {
+  get_statement_time_us();
+  if (recording_) fill_random_bytes({});
+  Inputs fork;
+  fork.time_us_ = time_us_;
+  fork.statement_time_us_ = statement_time_us_;
+  fork.statement_generator_ = std::exchange(statement_generator_, std::nullopt);
+  return fork;
 }
 
 void Inputs::check_interrupt() {

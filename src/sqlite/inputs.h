@@ -27,8 +27,11 @@ class Inputs {
 
   // Constant within a transaction.
   int64_t get_time_us();
+  void set_time_us(int64_t time_us) { time_us_ = time_us; }
   // Constant within a statement, and not below get_time_us.
   int64_t get_statement_time_us();
+  // Begins at get_statement_time_us, and rises by 1 with each call.
+  int64_t advance_clock_us() { return get_statement_time_us() + clock_call_count_++; }
   // The same as far as the client's node knows, for a decision that a replay does not repeat.
   int64_t get_local_time_us();
   void fill_random_bytes(std::span<uint8_t> output);
@@ -59,6 +62,13 @@ class Inputs {
 
   bool is_import() const { return environment_->is_import(); }
 
+  // See Environment. A replay needs no permission, and a statement that has drawn values gets none.
+  bool try_begin_stream(size_t batch_bytes);
+  // Returns the inputs with which the running statement can go on after end_statement. Its expectation then
+  // needs no more than it has.
+  Inputs fork_statement();
+  void set_environment(Environment& environment) { environment_ = &environment; }
+
   // Does nothing outside a transaction.
   void check_interrupt();
 
@@ -68,6 +78,7 @@ class Inputs {
 
   Environment* environment_ = nullptr;
   uint64_t call_count_ = 0;
+  int64_t clock_call_count_ = 0;
   std::optional<int64_t> environment_time_us_;
   std::optional<int64_t> time_us_;
   std::optional<RandomGenerator> transaction_generator_;

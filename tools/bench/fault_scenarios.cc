@@ -300,7 +300,9 @@ void play_half_cpu(Run& run) {
   const double seconds = run.get_seconds(20);
   const Phase& unlimited = run.begin_phase("no limit", expected_peak);
   sleep_for_seconds(seconds / 8);
-  const double quiet_rate = drain_backlog(run).rate;
+  Phase& pause = drain_backlog(run);
+  pause.is_printed = false;
+  const double quiet_rate = pause.rate;
   double cores = 0;
   std::vector<pid_t> process_ids;
   for (const auto& [node, usage] : unlimited.end.nodes) {
@@ -377,11 +379,7 @@ std::vector<Scenario> get_fault_scenarios() {
        play_outage, configure_outage},
       {"slow-disks", "On 2 TB, the disks of the master's site do 100 operations a second", kLocalQuorate,
        play_slow_disks, configure_slow_disks},
-      {"half-cpu", "Each node gets the CPU time for a peak of 5/8 of --rate", kLocalQuorate, play_half_cpu,
-       // A node cannot see this quota.
-       [](RunOptions& options) {
-         options.deployment.local.serve_arguments.emplace_back("--no-busy-polling");
-       }},
+      {"half-cpu", "Each node gets the CPU time for a peak of 5/8 of --rate", kLocalQuorate, play_half_cpu},
       {"catch-up", "A site returns after 2 minutes, then a wiped node", kLocalQuorate, play_catch_up},
   };
 }

@@ -137,11 +137,12 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     constraints_by_oid_[entry->oid] = &constraint;
     if (entry->kind != kKey) continue;
     constraint.index_oid = entry->oid + 1;
-    IndexDefinition index;
+    IndexDefinition index{.has_equal_nulls = constraint.definition.has_equal_nulls};
     for (const std::string& column : constraint.definition.columns) index.keys.push_back({.column = column});
     add_index(schema, table, {.oid = constraint.index_oid, .kind = kIndex, .name = entry->name},
               std::move(index));
     relations_.back().is_unique = true;
+    relations_.back().is_deferrable = constraint.definition.is_deferrable;
     relations_.back().is_primary = constraint.definition.kind == ConstraintKind::kPrimaryKey;
   }
 }
@@ -214,6 +215,13 @@ const CatalogEnum* Catalog::find_enum(int64_t oid) const {
   return found != enums_.end() ? &*found : nullptr;
 }
 
+QualifiedName Catalog::split_name(const std::string& stored_name) const {
+  const auto [schema, name] = split_once(stored_name, '.');
+  return !name.empty() && find_by_name(schemas_, schema) != nullptr
+             ? QualifiedName{std::string(schema), std::string(name)}
+             : QualifiedName{.name = stored_name};
+}
+
 std::string Catalog::get_user_name(int64_t oid) const {
   const auto user = std::ranges::find(users_, oid, &CatalogEntry::oid);
   return user != users_.end() ? user->name : "";
@@ -245,7 +253,7 @@ std::vector<CatalogColumn> describe_columns(Schema& schema, const std::string& n
     }
     columns.push_back({.type = type,
                        .is_not_null = column.is_not_null,
-                       .has_c_collation = column.has_c_collation,
+                       .collation = column.collation,
                        .name = column.name});
   }
   return columns;

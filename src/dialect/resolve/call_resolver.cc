@@ -3,8 +3,10 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/collations.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/enum_calls.h"
+#include "dialect/lower/function_calls.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
@@ -34,6 +36,7 @@ std::vector<Type> list_argument_types(const Expression& call, bool are_loose_val
 std::string describe_call(const Expression& call, std::string_view name) {
   std::vector<std::string> types;
   std::ranges::transform(call.operands, std::back_inserter(types), describe_type);
+  if (consume_prefix(name, "?variadic:")) types.back().insert(0, "VARIADIC ");
   if (call.kind == ExpressionKind::kFunction && name.starts_with(kLoweredCallPrefix))
     return fmt::format("operation {}({})", name.substr(1), fmt::join(types, ", "));
   if (call.kind == ExpressionKind::kFunction)
@@ -115,18 +118,24 @@ void add_width_checks(const Expression& call, std::string_view name, const Signa
   }
 }
 
-// Only a collation knows the order of an enum's labels, and these functions compare values themselves.
-void check_enum_order_unused(const Expression& call, const std::string& name, Type array_type,
-                             const TokenCursor& cursor) {
+// Only a collation of SQLite knows the order of an enum or a locale, and these functions compare values
+// themselves.
+void check_collation_unused(const Expression& call, const std::string& name, const Signature& signature,
+                            Type array_type, const TokenCursor& cursor) {
   const Token function{.text = name};
-  if (function.is_any({"greatest", "least"})
-          ? is_enum_type(call.get_type()) || is_enum_array_type(call.get_type())
-          : is_enum_array_type(array_type) &&
-                (name == "?compare"
-                     ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
-                     : function.is_any(
-                           {"array_sort", "width_bucket", "?extremes", "?mode", "?percentile_disc"})))
-    cursor.throw_unsupported(call.token_index, "this use of the order of an enum", "Use CASE or ORDER BY.");
+  const bool has_locale = get_locale_code(derive_collation(call.operands)) != 0;
+  const bool has_enum =
+      is_enum_type(call.get_type()) || is_enum_array_type(call.get_type()) || is_enum_array_type(array_type);
+  const bool compares = name == "?compare"
+                            ? !cursor.get_token(call.operands[2].range.begin).is_any({"'='", "'<>'", "'!='"})
+                            : function.is_any({"greatest", "least", "array_sort", "width_bucket", "?extremes",
+                                               "?mode", "?percentile_disc"});
+  if (compares && (has_enum || has_locale))
+    cursor.throw_unsupported(call.token_index, "this use of the order of an enum or a locale",
+                             "Use CASE or ORDER BY.");
+  if (has_locale && (!signature.ascii_sql.empty() || signature.has_trait(kPassesCollation)))
+    cursor.throw_unsupported(call.token_index, name + " under the collation of a locale",
+                             R"(Add COLLATE "default".)");
 }
 
 // Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
@@ -139,6 +148,7 @@ bool accepts_scale_argument(const Expression& call, const Signature& signature) 
 
 void Resolver::resolve_call(Expression& call, const Scope& scope) {
   std::string name = to_lower(get_name(call));
+  if (name == "?field" && call.operands.size() == 2) lower_field_selection(call, scope);
   if (!call.is_table_function && has_signature_trait(name, kReturnsRows)) {
     const Clause clause = scope.progress.clause;
     if (scope.block == nullptr ||
@@ -152,6 +162,9 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   const CallCounts earlier_counts = call_counts_;
   const size_t earlier_set_call_count = scope.progress.set_call_token_indexes.size();
   for (Expression& argument : call.operands) resolve_expression(argument, scope);
+  if (call.kind == ExpressionKind::kFunction &&
+      (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty()))
+    lower_function_call(call, context_.schema, cursor_, context_.accesses);
   resolve_aggregate_ordering(call, scope);
   if (name == "grouping" &&
       (scope.block == nullptr || !scope.progress.is_after_grouping() || scope.block->terms.empty()))
@@ -226,7 +239,10 @@ const Signature& Resolver::choose_signature(const Expression& call, const std::s
                         overloads.empty() ? "Quorate has only some of PostgreSQL's functions and operators."
                                           : "Cast the arguments.");
   }
-  if (best.size() > 1) {
+  // PostgreSQL also has these for geometric types and ranges.
+  const bool is_ambiguous = is_operator && Token{.text = name}.is_any({"?|", "@>", "<@", "@@"}) &&
+                            std::ranges::all_of(call.operands, &Expression::is_flexible);
+  if (best.size() > 1 || is_ambiguous) {
     cursor_.throw_error(call.token_index, sqlstate::kAmbiguousFunction,
                         describe_call(call, name) + " is not unique", "Cast the arguments.");
   }
@@ -368,7 +384,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
   if (sql == "quorate_numeric_round" && call.operands.size() == 1) sql += "({0}, 0)";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
-  check_enum_order_unused(call, name, array_type, cursor_);
+  check_collation_unused(call, name, signature, array_type, cursor_);
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = call.type.declared == kPaddedCharType && has_strict_typing()
                                        ? &kPaddedCollation
@@ -404,6 +420,25 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
   } else if (name.starts_with("enum_") && !call.operands.empty() &&
              is_enum_type(call.operands.back().get_type())) {
     lower_enum_call(call, name, context_.schema, is_stored_, cursor_);
+  } else if (const Signature* signature =
+                 name == "?field" ? skip_parentheses(call.operands.front()).row_signature : nullptr;
+             signature != nullptr && signature->columns.size() > 1) {
+    // lower_set_returning_items replaces the call.
+    const std::string field = unquote_token(cursor_.get_token(call.operands.back().token_index));
+    const auto column =
+        std::ranges::find(signature->columns, field, &std::pair<std::string_view, Type>::first);
+    if (column == signature->columns.end())
+      cursor_.throw_error(call.token_index, sqlstate::kUndefinedColumn,
+                          "the record has no field " + quote_for_message(field));
+    call.type = {{column->second}};
+  } else if (name == "pg_typeof" && call.operands.size() == 1) {
+    const Expression& operand = call.operands.front();
+    coercer_.refuse_untyped_parameter(operand);
+    if (operand.is_flexible)
+      cursor_.throw_unsupported(call.token_index, "pg_typeof of a literal without a type");
+    rewrite_call(call, fmt::format("iif(({{0}}) IS NULL, {0}, {0})", get_type_oid(operand.get_type())),
+                 rewriter_);
+    call.type = {.declared = {kRegType}, .is_not_null = true};
   } else if (name == "grouping" && !call.operands.empty() && call.operands.size() < 32) {
     // lower_grouping_sets replaces the call unless GROUP BY is a plain list.
     call.type = {choose_declared_type(kInt4, {})};

@@ -120,11 +120,13 @@ struct PrepareDetails {
 std::string substitute_parameters(std::string_view text, std::span<const Type> types,
                                   std::span<const std::string> arguments);
 
+enum class CursorScrolling : uint8_t { kDefault, kScroll, kNoScroll };
+
 struct CursorDetails {
   std::string name;
-  std::string query;             // A kRead.
-  bool is_held = false;          // WITH HOLD.
-  bool is_forward_only = false;  // NO SCROLL.
+  std::string query;     // A kRead.
+  bool is_held = false;  // WITH HOLD.
+  CursorScrolling scrolling = CursorScrolling::kDefault;
 };
 
 struct FetchDetails {
@@ -181,7 +183,11 @@ struct ParsedStatement {
   bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
   bool reads_assigned_column = false;  // As in SET total = total + 1.
   bool tests_assigned_column = false;  // As in SET state = 'paid' WHERE state = 'new'.
-  bool reads_settings = false;         // Its text names a part of the catalog, or a function of the session.
+  bool creates_temporary_object = false;
+  // Of a query: its calls of set_config, which the session applies before it runs. Empty unless each call is
+  // a whole item of a SELECT without FROM, and so is evaluated exactly once.
+  std::vector<SessionFunctionDetails> setting_changes;
+  bool reads_settings = false;  // Its text names a part of the catalog, or a function of the session.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

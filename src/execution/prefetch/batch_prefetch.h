@@ -9,13 +9,21 @@ namespace quorate::execution {
 class BatchPrefetch {
  public:
   // Batches are loaded this many entries ahead of the first one that has not started.
-  static constexpr uint64_t kLookaheadEntryCount = 1024;
+  static constexpr uint64_t kLookaheadEntryCount = 4096;
 
-  // Does nothing if it has been called before.
-  void start(Replica& replica, const Batch& batch, const CallbackGuard& on_complete) {
-    if (!std::exchange(has_started_, true))
-      ticket_ = replica.get_prefetcher().prefetch_batch(batch, replica.get_layout_id(),
-                                                        on_complete.make_callback());
+  bool has_started() const { return has_started_; }
+  // `distance` is the count of entries before `batch` that have not started.
+  void start(Replica& replica, const Batch& batch, uint64_t distance, const CallbackGuard& on_complete) {
+    // The loader's threads share a backlog in long runs, since neighboring batches need the same pages.
+    const bool uses_second_thread =
+        distance > kRunEntryCount && batch.first_index.value / kRunEntryCount % 2 == 1;
+    has_started_ = true;
+    const auto priority =
+        uses_second_thread ? storage::LoadPriority::kBacklog : storage::LoadPriority::kForeground;
+    const storage::LayoutId layout_id = replica.get_layout_id();
+    ticket_ =
+        replica.get_prefetcher().prefetch_batch(batch, layout_id, priority, on_complete.make_callback());
+    upcoming_ticket_ = replica.get_prefetcher().prefetch_upcoming_pages(batch, layout_id, priority);
   }
 
   // Call only for the next batch to replay. It waits for a limited time, after which its workers read too.
@@ -26,10 +34,12 @@ class BatchPrefetch {
   }
 
  private:
+  static constexpr uint64_t kRunEntryCount = 1024;
   static constexpr Duration kMaxWait = std::chrono::milliseconds(50);
 
   bool has_started_ = false;
   PrefetchTicket ticket_;
+  PrefetchTicket upcoming_ticket_;  // The batch does not wait for it.
   std::optional<TimePoint> deadline_;
 };
 

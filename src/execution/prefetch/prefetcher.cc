@@ -1,5 +1,6 @@
 #include "execution/prefetch/prefetcher.h"
 
+#include "base/codec.h"
 #include "execution/entry.h"
 #include "execution/prefetch/key_descents.h"
 #include "sql/jobs/job_record.h"
@@ -11,6 +12,27 @@ namespace {
 constexpr size_t kMaxWorkBytes = 256 * kKiB;
 constexpr size_t kMaxPayloadBytes = 4 * kMiB;
 constexpr size_t kMaxStatementCount = 256;
+
+class UpcomingPageSearch final : public storage::PageSearch {
+ public:
+  UpcomingPageSearch(Batch batch, storage::LayoutId layout_id)
+      : batch_(std::move(batch)), layout_id_(layout_id) {}
+
+  bool add_roots(std::vector<storage::SearchStep>& steps) override {
+    try {
+      const PayloadHeader header = decode_payload_header(batch_);
+      if (header.layout_id != layout_id_) return false;
+      for (const storage::PageNumber number : decode_page_numbers(header.upcoming_pages))
+        steps.push_back({number});
+    } catch (const DecodeError&) {  // NOLINT(bugprone-empty-catch): the replay reports it.
+    }
+    return false;
+  }
+
+ private:
+  const Batch batch_;
+  const storage::LayoutId layout_id_;
+};
 
 }  // namespace
 
@@ -33,7 +55,10 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
 
   size_t get_tracked_part_count() const override { return buffers_.size(); }
 
-  void set_execution(SeekPlans::ExecutionToken execution) { execution_ = std::move(execution); }
+  void set_context(SeekPlans::ExecutionToken execution, std::unique_ptr<LoaderState>& state) {
+    execution_ = std::move(execution);
+    state_ = &state;
+  }
 
   bool add_roots(std::vector<storage::SearchStep>& steps) override {
     try {
@@ -51,7 +76,7 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
 
  private:
   void start(std::vector<storage::SearchStep>& steps) {
-    std::unique_ptr<LoaderState>& state = prefetcher_.loader_state_;
+    std::unique_ptr<LoaderState>& state = *state_;
     if (!state) state = std::make_unique<LoaderState>(prefetcher_.pages_);
     state->plans.set_schema_version(prefetcher_.pages_.open_committed_snapshot().get_schema_version());
     descents_.emplace(state->recent_keys);
@@ -61,14 +86,15 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
     const DecodedPayload payload = decode_payload(*batch_);
     buffers_.push_back(payload.buffer);
     for (const Entry& entry : payload.entries) works_.push_back(entry.work);
-    if (payload.layout_id != layout_id_) return;
-    for (const storage::PageNumber number : decode_page_numbers(payload.read_pages))
+    const PayloadHeader header = decode_payload_header(*batch_);
+    if (header.layout_id != layout_id_) return;
+    for (const storage::PageNumber number : decode_page_numbers(header.unpredicted_pages))
       steps.push_back({number});
   }
 
   void add_work(std::string_view encoded_work, std::vector<storage::SearchStep>& steps) {
     if (encoded_work.size() > kMaxWorkBytes) return;
-    SeekPlans& plans = prefetcher_.loader_state_->plans;
+    SeekPlans& plans = (*state_)->plans;
     const DecodedWork decoded(encoded_work);
     if (const auto* command = std::get_if<sql::Command>(&decoded.get_work())) {
       const std::span statements(command->statements);
@@ -91,6 +117,7 @@ class Prefetcher::WorkSearch final : public storage::PageSearch {
   const std::optional<Batch> batch_;
   const storage::LayoutId layout_id_;  // Of this node's pages.
   SeekPlans::ExecutionToken execution_;
+  std::unique_ptr<LoaderState>* state_ = nullptr;
   std::vector<std::string_view> works_;
   size_t position_ = 0;
   TimePoint started_at_;
@@ -111,18 +138,25 @@ PrefetchTicket Prefetcher::prefetch_works(std::vector<SharedBytes> works, storag
 }
 
 PrefetchTicket Prefetcher::prefetch_batch(Batch batch, storage::LayoutId layout_id,
-                                          std::function<void()> on_complete) {
+                                          storage::LoadPriority priority, std::function<void()> on_complete) {
   if (batch.kind != BatchKind::kCommands || batch.payload->size() > kMaxPayloadBytes) return nullptr;
   return start_search(
-      std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id),
-      storage::LoadPriority::kForeground, std::move(on_complete));
+      std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch), layout_id), priority,
+      std::move(on_complete));
+}
+
+PrefetchTicket Prefetcher::prefetch_upcoming_pages(Batch batch, storage::LayoutId layout_id,
+                                                   storage::LoadPriority priority) {
+  if (batch.kind != BatchKind::kCommands) return nullptr;
+  return pages_.get_loader().start_load(std::make_unique<UpcomingPageSearch>(std::move(batch), layout_id),
+                                        priority);
 }
 
 // The ticket owns the callback, so that expires when the work has been executed.
 PrefetchTicket Prefetcher::start_search(std::unique_ptr<WorkSearch> search, storage::LoadPriority priority,
                                         std::function<void()> on_progress) {
   auto callback = std::make_shared<const std::function<void()>>(std::move(on_progress));
-  search->set_execution(callback);
+  search->set_context(callback, loader_states_[storage::PageLoader::get_thread_index(priority)]);
   return pages_.get_loader().start_load(std::move(search), priority, [callback] { (*callback)(); });
 }
 

@@ -106,6 +106,7 @@ class CommandQueue {
     Duration virtual_time{};        // Execution time divided by weight.
   };
 
+  static void prefetch_tasks(const Lane& popped_lane, const LaneRotation<Lane>& rotation);
   void start_current_task(Lane& lane);
   enum class Turn { kLast, kFirst };
   void make_ready(Lane& lane, Turn turn = Turn::kLast);

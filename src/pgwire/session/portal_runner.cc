@@ -52,6 +52,13 @@ void restrict_to_maintenance(const sql::ParsedStatement& parsed, const std::stri
             .hint = fmt::format(R"(Connect to the database "{}".)", database_name)});
 }
 
+Task<bool> write_copy_input(DatabaseClient& client, std::shared_ptr<CopyInput> input, bool is_complete) {
+  return client.await_reader([input = std::move(input), is_complete] {
+    input->write_to_file(is_complete);
+    return true;
+  });
+}
+
 }  // namespace
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
@@ -69,6 +76,12 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
     if (statement.is_described && !statement.description_error && statement.description.columns.empty() &&
         parsed.kind != StatementKind::kEmpty)
       throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
+    if (portal->has_stream()) {
+      context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, std::nullopt);
+      return transaction_.finish_streaming_work();
+    }
+  } else if (parsed.kind == StatementKind::kFetch) {
+    return run_fetch(std::move(portal), max_row_count);
   } else if (is_savepoint_statement(parsed.kind)) {
     return transaction_.run_savepoint_statement(std::move(portal));
   } else if (messages_.is_message_cancelled() && can_be_cancelled(parsed.kind, transaction_.get_status())) {
@@ -104,7 +117,10 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     if (must_confirm_login(kind)) co_await confirm_login(kind);
     start_open_queries(kind);
     sql::Statement statement = take_statement(*portal);
-    if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
+    if (kind == StatementKind::kCopyFrom) {
+      sql::Statement copy = std::move(statement);
+      statement = co_await run_copy_input(prepared, std::move(copy));
+    }
     if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
     if (messages_.is_message_cancelled()) throw SqlException(execution::make_cancellation_error());
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
@@ -157,15 +173,23 @@ void PortalRunner::start_open_queries(StatementKind next_kind) {
 
 sql::Statement PortalRunner::take_statement(Portal& portal) const {
   const PreparedStatement& prepared = *portal.statement;
+  if (!prepared.parsed.setting_changes.empty()) [[unlikely]]
+    apply_setting_changes(context_, portal);
   sql::Statement statement{prepared.text,
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
+  if (prepared.parsed.creates_temporary_object) context_.reserve_temporary_schema();
+  if (context_.has_search_path()) [[unlikely]]
+    statement.text = context_.add_search_path(statement.text);
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
   portal.interval_style = context_.settings.get_values().interval_style;
   if (prepared.parsed.reads_settings) {
     for (auto& [name, value] : context_.settings.list_all(/*includes_custom=*/true))
       statement.settings.push_back({std::move(name), std::move(value)});
     statement.settings.push_back({sql::kDatabaseSetting, context_.resources.database_name});
+    statement.settings.push_back({sql::kTemporarySchemaSetting, context_.temporary_schema});
+    if (!prepared.parsed.setting_changes.empty())
+      statement.settings.push_back({sql::kAppliedChangesSetting, ""});
     statement.settings.push_back({sql::kProcessIdSetting, std::to_string(context_.cancel_key.process_id)});
   }
   // A query may write through a view.
@@ -237,27 +261,40 @@ Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement
   co_return sql::replace_password(statement.text, verifier);
 }
 
-Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& statement) {
-  const node::Interrupt interrupt = context_.client.make_interrupt(TimePoint::max());
+Task<sql::Statement> PortalRunner::run_copy_input(const PreparedStatement& prepared, sql::Statement copy) {
+  node::Interrupt interrupt = context_.client.make_interrupt(TimePoint::max());
+  const auto input = std::make_shared<CopyInput>();
+  co_await receive_copy_data(prepared, input, interrupt);
+  if (!input->is_large()) {
+    copy.copy_data = input->take_data();
+    co_return copy;
+  }
+  co_await write_copy_input(context_.client, input, /*is_complete=*/true);
+  interrupt.deadline = context_.make_deadline();
+  co_return co_await transaction_.prepare_large_copy(std::move(copy), prepared.parsed, input, interrupt);
+}
+
+Task<> PortalRunner::receive_copy_data(const PreparedStatement& statement, std::shared_ptr<CopyInput> input,
+                                       const node::Interrupt& interrupt) {
   if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
   const size_t column_count = co_await statements_.count_copy_columns(statement);
-  append_copy_in_response(context_.get_output(), column_count);
+  append_copy_in_response(context_.get_output(), column_count,
+                          std::get<sql::CopyDetails>(statement.parsed.details).options);
   is_receiving_copy_data_ = true;
   const absl::Cleanup end_copy = [this] { is_receiving_copy_data_ = false; };
-  std::string data;
   for (;;) {
-    const Message message = co_await messages_.read_message(data.size());
+    const Message message = co_await messages_.read_message(input->get_buffered_bytes());
     if (*interrupt.is_cancelled) throw SqlException(execution::make_cancellation_error());
     if (message.type == MessageType::kCopyDone) {
       // Up to version 17, psql sends its own terminator, which in CSV could be a value.
-      if (data.ends_with("\n\\.\n") || data == "\\.\n") {
-        if (context_.settings.find("application_name")->second == "psql") data.resize(data.size() - 3);
-      }
-      co_return data;
+      const bool is_binary = std::get<sql::CopyDetails>(statement.parsed.details).options.is_binary.value;
+      if (!is_binary && context_.settings.find("application_name")->second == "psql")
+        input->remove_terminator();
+      co_return;
     }
     if (message.type == MessageType::kCopyData) {
-      check_command_bytes(data.size() + message.size, "COPY data size in bytes");
-      data.append(message.get_body());
+      input->append(message.get_body());
+      if (input->needs_write()) co_await write_copy_input(context_.client, input, /*is_complete=*/false);
     } else if (message.type == MessageType::kCopyFail) {
       const std::string_view cause = MessageReader(message.get_body()).read_string();
       sql::check_utf8(cause);
@@ -290,9 +327,6 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
     case StatementKind::kCommit:
     case StatementKind::kRollback:
       return run_transaction_end(portal);
-    case StatementKind::kFetch:
-      run_fetch(portal);
-      break;
     case StatementKind::kShow:
       run_show(context_, portal);
       portal.estimated_bytes += estimate_bytes(portal.result->values);
@@ -324,22 +358,36 @@ Task<> PortalRunner::declare_cursor(Portal& portal) {
   context_.pipeline.get_open_reply().add_start(
       rows, transaction_.defer_statement(take_statement(*rows), query->parsed));
   co_await transaction_.finish_deferred_work();
-  context_.portals.add_cursor(details.name, {rows, details.is_held, details.is_forward_only});
+  context_.portals.add_cursor(details.name, rows, details);
   portal.result = {.tag = portal.statement->parsed.verb};
 }
 
-void PortalRunner::run_fetch(Portal& portal) {
-  const sql::ParsedStatement& parsed = portal.statement->parsed;
-  const auto& fetch = std::get<sql::FetchDetails>(parsed.details);
-  Cursor& cursor = context_.portals.get_cursor(fetch.name);
-  sql::StatementResult& result = *portal.result;
+Task<> PortalRunner::run_fetch(std::shared_ptr<Portal> portal, size_t max_row_count) {
+  const sql::ParsedStatement& parsed = portal->statement->parsed;
+  const auto& details = std::get<sql::FetchDetails>(parsed.details);
+  const Cursor& cursor = context_.portals.get_cursor(details.name);
   const bool returns_rows = parsed.verb == "FETCH";
+  const auto fetch = std::make_shared<CursorFetch>(cursor.rows, details, returns_rows);
+  sql::StatementResult& result = portal->result.emplace();
   if (returns_rows) result.columns = cursor.get_columns();
-  result.tag =
-      fmt::format("{} {}", parsed.verb, cursor.fetch_rows(fetch, returns_rows ? &result.values : nullptr));
-  portal.time_zone = context_.settings.get_values().time_zone;
-  portal.interval_style = context_.settings.get_values().interval_style;
-  portal.estimated_bytes += estimate_bytes(result.values);
+  if (fetch->is_in_memory()) {
+    fetch->read_batch(result.values, {});
+  } else if (returns_rows) {
+    result.stream.value = fetch;
+  } else {
+    auto move_cursor = [fetch, interrupt = context_.client.make_interrupt(context_.make_deadline())] {
+      std::vector<sql::Value> values;
+      return fetch->read_batch(values, interrupt);
+    };
+    for (bool has_more_rows = true; has_more_rows;)
+      has_more_rows = co_await context_.client.await_reader(move_cursor);
+  }
+  result.tag = sql::format_command_tag(parsed.verb, fetch->get_row_count());
+  portal->time_zone = context_.settings.get_values().time_zone;
+  portal->interval_style = context_.settings.get_values().interval_style;
+  portal->estimated_bytes += estimate_bytes(result.values);
+  context_.pipeline.get_open_reply().add_execution(portal, max_row_count, std::nullopt);
+  if (portal->has_stream()) co_await transaction_.finish_streaming_work();
 }
 
 void PortalRunner::change_settings(Portal& portal) {
@@ -400,6 +448,12 @@ void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
     context_.portals.clear();
     context_.settings.reset_all();
     context_.locks.release(context_.locks.drop_session_locks());
+    context_.drop_temporary_schema();
+  } else if (name == "temp" && !context_.temporary_schema.empty()) {
+    if (transaction_.is_open())
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         "DISCARD TEMP is not supported inside a transaction");
+    context_.drop_temporary_schema();
   }
 }
 

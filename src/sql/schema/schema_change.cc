@@ -6,6 +6,8 @@
 #include "sql/procedure.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/do_block.h"
+#include "sql/schema/function_definition.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/named_objects.h"
@@ -13,9 +15,12 @@
 #include "sql/schema/relation_alteration.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
+#include "sql/schema/table_copy.h"
+#include "sql/schema/temporary_objects.h"
 #include "sql/schema/truncation.h"
 #include "sql/schema/user_change.h"
 #include "sql/writes/constraint_timing.h"
+#include "sql/writes/deferrable_keys.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::sql {
@@ -83,6 +88,8 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
       {"CREATE DATABASE", create_database},
       {"DROP DATABASE", drop_database},
       {"COMMENT", set_comment},
+      {"CREATE FUNCTION", create_function},
+      {"ALTER FUNCTION", alter_function},
       {"GRANT", change_privileges},
       {"REVOKE", change_privileges},
       {"ALTER DEFAULT PRIVILEGES", alter_default_privileges},
@@ -116,7 +123,9 @@ void record_existence(TransactionContext& context, ObjectKind kind, const std::s
 }
 
 // Any user may change their own password.
-Role get_required_role(const TransactionContext& context, const ParsedStatement& parsed) {
+Role get_required_role(TransactionContext& context, const StatementPlan& plan) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  if (changes_only_temporary_tables(context, plan)) return Role::kReadWrite;
   if (parsed.verb == "TRUNCATE TABLE" || parsed.verb == "SET CONSTRAINTS") return Role::kReadWrite;
   if (parsed.kind != StatementKind::kAlterUser) return Role::kAdmin;
   const auto& user = std::get<UserDetails>(parsed.details);
@@ -143,22 +152,37 @@ bool is_create_table_as(const StatementPlan& plan) {
 std::string change_schema(TransactionContext& context, StatementPlan& plan,
                           std::span<const Value> parameters) {
   const ParsedStatement& parsed = plan.get_parsed();
-  context.check_may_write(parsed.verb, get_required_role(context, parsed));
+  if (const std::vector<std::string> statements = expand_like_clauses(context, plan); !statements.empty()) {
+    for (const std::string& statement : statements) {
+      StatementPlan part(statement, {});
+      remove_error_position([&] { change_schema(context, part, {}); });
+    }
+    return parsed.verb;
+  }
+  context.check_may_write(parsed.verb, get_required_role(context, plan));
   const auto* procedure = std::get_if<ProcedureDetails>(&parsed.details);
   const auto* user = std::get_if<UserDetails>(&parsed.details);
   const std::string_view text = std::string_view(plan.get_text()).substr(0, parsed.body_size);
   std::string tag = parsed.verb;
   // SQLite reuses free pages, so VACUUM has nothing to do.
   if (tag == "VACUUM") return tag;
+  if (tag == "DO") {
+    TokenCursor cursor(text);
+    run_do_block(context, cursor);
+    return tag;
+  }
   if (tag == "SET CONSTRAINTS") {
     TokenCursor cursor(text);
     set_constraint_timing(context, cursor);
     return tag;
   }
+  // The change may rename an index. One that copies rows reports keys itself.
+  check_reported_keys(context, /*includes_deferred=*/true);
   context.connection.run_as_ddl([&] {
     context.rows.begin_statement();
     context.schema.get_store().adopt_objects();
     const int64_t first_oid = context.schema.get_store().read_next_oid();
+    prepare_temporary_schema(context, plan);
     switch (parsed.kind) {
       case StatementKind::kCreateProcedure:
         create_procedure(context, text, *procedure);
@@ -186,8 +210,10 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
       record_existence(context, ObjectKind::kProcedure, procedure->name,
                        context.schema.find_procedure(procedure->name) != nullptr);
     apply_default_privileges(context, first_oid);
+    complete_temporary_object(context, plan, first_oid);
     context.rows.end_statement();
   });
+  check_reported_keys(context, /*includes_deferred=*/true);
   return tag;
 }
 
