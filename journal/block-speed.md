@@ -27,7 +27,12 @@ No function of the sessions has over 1.1%. They miss the cache, since a node has
 | Each short task adds 4 µs to the allowance for slow ones, and each thread has its own idle connection. | The `read` threads took 15% of the front end's time, and now 2%. The front end took 349 µs a block at 12,000 a second, and takes 238 at 17,000; that includes the higher rate and cheaper replies. |
 | Followers skip pure reads. | Not timed alone. In sysbench a follower's replay now takes a twelfth of the master's execution. |
 | The master skips a read whose pages are unchanged. | sysbench with `--auto_inc=off`, one run each of 4 s at both consistency levels: the master's execution fell from 7.1 to 2.5 s of CPU time, and its conflicts from 1,064 to 69. The rate stayed, since the clients' node limits it there. |
-| Past capacity a block waits up to 0.5 s for admission. | With refusals, the goodput at three times 30,000 fell from 30,000 to 20,000 as they grew, since a refused block takes four requests. The wait was not timed alone. |
+| Past capacity a block waits up to 0.5 s for admission. | With refusals, the goodput at three times 30,000 fell from 30,000 to 20,000 as they grew, since a refused block takes four requests. The wait was not timed alone; with it, a run at 120,000 has under 20 refusals. |
+
+## Result
+
+[The figures](../docs/performance.md#transaction-blocks) miss the goal. Most of the rise from 20,000 to 30,000 came from the generator's CPUs: the earlier commit gets 22,600 to 29,100 with them.
+The medians at 30,000 are 29,700 against 26,400, with overlapping ranges, and the CPU time a block is the same within the noise.
 
 ## Not built
 
@@ -47,6 +52,7 @@ reinserted row moves to the table's last page, which every block then writes and
 
 ## What stands in the way
 
+- **Four CPUs a node.** At the limit a follower uses 3.2 to 3.4 of them and the master 3.6 to 4, so 40,000 needs under 80 µs a block. One CPU is reserved for a worker. I did not run it without that reservation or without the partition.
 - **The kernel.** A block is twelve packets. Their cost in the node and the generator is about 170 µs, or seven cores at 40,000 a second.
 - **The tail.** A block waits for a read index and a commit. Each has a p99 of 5 to 7 ms above its floor, and the goal allows 10 for both.
 - **sysbench with uniform keys.** Two round trips of 10 ms allow 64 clients 3,200 attempts a second, and a fifth of them conflict. PostgreSQL under read committed needs one round trip and validates nothing.
