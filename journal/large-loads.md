@@ -45,6 +45,9 @@ Two million rows, 165 MB as CSV, through `psql` on 12 CPUs of a busy machine; on
 
 With emulated sites, another client's commits took 20 ms at the median and at most 33 ms during the first of these loads, against 12 and 16 ms during an export.
 
+One node with a `memory_limit` of 512 MiB loaded 2.2 GB in 14 s and exported it in 17 s, with a peak of 338 MiB.
+The tests found two planted bugs: a fork that forgets the pages that it replaces, and a checkpoint that does not spill the pages that it frees.
+
 ## CSV input
 
 Of 70 variants of a CSV file, as spreadsheets and people write them, none was misread. 30 were refused with the line and the cause, such as an empty line, another delimiter or `1,100`.
@@ -55,5 +58,5 @@ Of 70 variants of a CSV file, as spreadsheets and people write them, none was mi
 - A large `COPY` into a table that its own block has created, altered or written, other than emptied. It runs as one command if that fits.
 - Deferred constraints are checked at each step, and not at `COMMIT`.
 - A commit that waits for a load keeps its row locks. If the load's block then needs one of them, only a timeout ends the wait.
-- No load above 600 MB has run, none beside the burst, and no planted bug has tried the tests of the forks.
+- No load above 2.2 GB has run, and none beside the burst.
 - Schema changes. `DROP` and `TRUNCATE` need a kind of garbage row that holds a root page, and is expanded in steps. An index build is a load into one fork that starts empty, with the table as its source.
