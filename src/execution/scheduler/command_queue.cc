@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/cpu/cache_prefetch.h"
+
 namespace quorate::execution {
 namespace {
 
@@ -39,8 +41,9 @@ bool CommandQueue::has_room(const Task& command, size_t max_bytes) const {
 }
 
 void CommandQueue::push(Task task) {
-  queued_bytes_ += get_task_bytes(task);
-  classes_[get_task_class_index(task)].queued_bytes += get_task_bytes(task);
+  task.queued_bytes = get_task_bytes(task);
+  queued_bytes_ += task.queued_bytes;
+  classes_[get_task_class_index(task)].queued_bytes += task.queued_bytes;
   ++task_count_;
   Lane& lane = lanes_[get_lane_key(task)];
   lane.tasks_.push_back(std::move(task));
@@ -64,11 +67,19 @@ CommandQueue::Lane* CommandQueue::pop() {
     next->kind_index = (next->kind_index + 1) % kProducerKindCount;
   } while (count_runnable_lanes(next - classes_.data(), next->kind_index) == 0);
   Lane* lane = &next->ready_lanes[next->kind_index].pop();
+  prefetch_tasks(*lane, next->ready_lanes[next->kind_index]);
   if (std::exchange(lane->is_unparked_, false)) --next->unparked_count;
   --next->ready_count;
   ++next->running_count;
   update_ready_count();
   return lane;
+}
+
+// A long queue has left the CPU's cache. Each step needs what an earlier call has loaded.
+void CommandQueue::prefetch_tasks(const Lane& popped_lane, const LaneRotation<Lane>& rotation) {
+  if (const Lane* lane = rotation.find_upcoming_lane(1)) prefetch_bytes(lane, sizeof *lane);
+  if (const Lane* lane = rotation.find_upcoming_lane(0)) prefetch_bytes(lane->current_task_, sizeof(Task));
+  if (popped_lane.tasks_.size() > 1) prefetch_bytes(&*std::next(popped_lane.tasks_.begin()), sizeof(Task));
 }
 
 void CommandQueue::finish(Lane& lane, Usage usage) {
@@ -169,7 +180,7 @@ void CommandQueue::resume_interrupted_tasks(TimePoint now) {
 void CommandQueue::start_current_task(Lane& lane) {
   Task& task = lane.tasks_.front();
   lane.current_task_ = &task;
-  lane.current_task_bytes_ = get_task_bytes(task);
+  lane.current_task_bytes_ = task.queued_bytes;
   lane.class_index_ = get_task_class_index(task);
   classes_[lane.class_index_].current_task_bytes += lane.current_task_bytes_;
   const auto producer =

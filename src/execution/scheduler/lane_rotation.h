@@ -29,6 +29,12 @@ class LaneRotation {
     return lane;
   }
 
+  // Returns the lane behind `offset` others from the origin that pop has served last, or null.
+  const Lane* find_upcoming_lane(size_t offset) const {
+    const std::deque<Lane*>& lanes = origins_[origin_index_].lanes;
+    return offset < lanes.size() ? lanes[offset] : nullptr;
+  }
+
   // Removes the lanes for which `should_remove`, called once for each Lane*, returns true.
   template <typename Predicate>
   void remove_if(Predicate should_remove) {

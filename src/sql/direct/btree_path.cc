@@ -3,6 +3,8 @@
 
 #include <cstring>
 
+#include "base/cpu/cache_prefetch.h"
+
 namespace quorate::sql::direct {
 namespace {
 
@@ -187,6 +189,7 @@ class Balancer {
           write_pages(node.type, node.cells, node.right_child, 0, number, min_page_count, first_end);
       return insert_dividers(depth - 1, dividers);
     }
+    prefetch_transient_block<kPageBytes>(sibling->level.page);
     const Node sibling_node(sibling->level.page, sibling->level.is_written);
     const Node& left = sibling->is_left ? sibling_node : node;
     const Node& right = sibling->is_left ? node : sibling_node;

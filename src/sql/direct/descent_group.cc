@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/direct/btree_path.h"
+#include "sql/plain_arguments.h"
 
 namespace quorate::sql::direct {
 namespace {
@@ -11,9 +12,13 @@ constexpr size_t kMaxDescentCount = 256;
 // Converting a larger value would take longer than the misses.
 constexpr size_t kMaxFieldBytes = 256;
 
-bool is_stored_form(const Datum& value, Type type) {
-  if (value.is_integer()) return type == Type::kInt8 || type == Type::kInt4 || type == Type::kInt2;
-  return value.is_text() && (type == Type::kText || type == Type::kVarchar);
+// Returns false if `value` needs bind_seek to get its stored form.
+bool try_convert_in_place(Datum& value, Type type) {
+  if (type != Type::kInt8 && type != Type::kInt4 && type != Type::kInt2)
+    return type == Type::kUnknown || (value.is_text() && (type == Type::kText || type == Type::kVarchar));
+  if (const auto integer = value.is_text() ? parse_shortest_integer(value.get_bytes()) : std::nullopt)
+    value = make_integer_datum(*integer);
+  return value.is_integer();
 }
 
 }  // namespace
@@ -28,8 +33,7 @@ void DescentGroup::add_seek(const SeekTemplate& seek, std::span<const Value> par
                                                                  : parameters[operand.parameter_number - 1]);
     if (value.size > kMaxFieldBytes) return;
     if (descent.field_count == kMaxFieldCount) continue;
-    descent.fields[descent.field_count++] = value;
-    needs_conversion |= type != Type::kUnknown && !is_stored_form(value, type);
+    needs_conversion |= !try_convert_in_place(descent.fields[descent.field_count++] = value, type);
   }
   if (needs_conversion) {
     const std::vector<Value>& key = converted_keys_.emplace_back(bind_seek(seek, parameters));
@@ -40,9 +44,9 @@ void DescentGroup::add_seek(const SeekTemplate& seek, std::span<const Value> par
   if (!seek.order.is_table() || descent.fields[0].is_integer()) descents_.push_back(descent);
 }
 
-std::span<const DescentGroup::WrittenLeaf> DescentGroup::descend_trees(
+std::span<const DescentGroup::WholeLeaf> DescentGroup::descend_trees(
     storage::PageStore& store, absl::FunctionRef<void(std::span<const PageNumber>)> on_level) {
-  written_leaves_.clear();
+  whole_leaves_.clear();
   if (descents_.empty()) return {};
   const absl::Cleanup forget_descents = [&] {
     descents_.clear();
@@ -60,23 +64,24 @@ std::span<const DescentGroup::WrittenLeaf> DescentGroup::descend_trees(
       pages_.resize(numbers_.size());
       store.find_newest_pages(numbers_, pages_);
       on_level(numbers_);
-      search_level();
+      search_level(store);
     }
   } catch (const Fallback&) {  // NOLINT(bugprone-empty-catch): a root may have been freed since the plan.
   }
-  std::ranges::sort(written_leaves_, {}, &WrittenLeaf::tag);
-  return written_leaves_;
+  std::ranges::sort(whole_leaves_, {}, &WholeLeaf::tag);
+  return whole_leaves_;
 }
 
-void DescentGroup::search_level() {
+void DescentGroup::search_level(storage::PageStore& store) {
   searches_.clear();
   for (size_t index = 0; index < pages_.size(); ++index) {
     const auto* const page = reinterpret_cast<const uint8_t*>(pages_[index]);
     if (page == nullptr) continue;
     const Descent& descent = *active_[index];
     const SeekTemplate& seek = *descent.seek;
-    if (seek.is_write && is_leaf(page)) {
-      written_leaves_.push_back({descent.tag, page});
+    if ((seek.is_write || seek.is_range) && is_leaf(page)) {
+      if (seek.is_write) store.prefetch_for_replacement(*pages_[index]);
+      whole_leaves_.push_back({descent.tag, seek.is_write, page});
       continue;
     }
     active_[searches_.size()] = &descent;
