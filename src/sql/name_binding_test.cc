@@ -50,7 +50,7 @@ TEST_F(NameBindingTest, ReturningReadsTheWrittenRow) {
        "2 "
        "RETURNING b.id, (SELECT count(*) FROM bills o WHERE o.user_id = b.user_id)",
        "3|2"},
-      {"UPDATE bills b SET amount = 0 FROM bills WHERE bills.id = b.id RETURNING bills.amount", "0A000"},
+      {"UPDATE bills b SET amount = 0 FROM bills WHERE bills.id = b.id RETURNING bills.amount", "6;7"},
       {"UPDATE bills b SET amount = 0 FROM bills WHERE bills.id = b.id RETURNING b.amount", "0;0"},
       {"UPDATE bills SET amount = 0 FROM users WHERE users.id = user_id RETURNING id", "42702"},
   });

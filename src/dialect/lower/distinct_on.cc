@@ -65,6 +65,7 @@ void lower_ties(const Scope& scope, std::span<Expression* const> ordering_keys, 
   const QueryBlock& block = *scope.block;
   KeyedSubquery subquery(scope, cursor);
   std::vector<std::string> ordering;
+  ordering.reserve(ordering_keys.size());
   for (size_t index = 0; index < ordering_keys.size(); ++index)
     ordering.push_back(
         subquery.format_term(subquery.add_key(ordering_keys[index]), block.ordering_terms[index]));

@@ -76,6 +76,7 @@ class SetReturningCalls {
     for (Expression& argument : call.operands) has_call |= collect_calls(argument);
     if (has_call) return true;
     std::vector<std::string_view> columns;
+    columns.reserve(call.row_signature->columns.size());
     for (const auto& [name, type] : call.row_signature->columns) columns.push_back(name);
     edits_.push_back(
         {selection.range,

@@ -138,9 +138,7 @@ void Parser::parse_collation() {
 std::string Parser::parse_cast_type(Expression& expression) {
   expression.kind = ExpressionKind::kCast;
   const bool names_sequence = cursor_.get_token(expression.range.begin - 2).is_any({"nextval", "setval"});
-  if (names_sequence && cursor_.accept_token("REGCLASS")) {
-    expression.type.declared = {Type::kText};
-  } else if (cursor_.accept_token("JSONPATH")) {
+  if ((names_sequence && cursor_.accept_token("REGCLASS")) || cursor_.accept_token("JSONPATH")) {
     expression.type.declared = {Type::kText};
   } else if (cursor_.accept_token("INTERVAL")) {
     expression.type.declared = {cursor_.accept_sequence({"[", "]"}) ? Type::kIntervalArray : Type::kInterval};

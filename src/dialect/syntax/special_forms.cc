@@ -321,6 +321,7 @@ void lower_populated_call(const TableReference& table, std::string_view definiti
 // Starts after the closing parenthesis of a call whose last argument follows VARIADIC.
 void Parser::lower_variadic_call(const Expression& call) {
   std::vector<std::string_view> arguments;
+  arguments.reserve(call.operands.size());
   for (const Expression& argument : call.operands) arguments.push_back(cursor_.get_text(argument.range));
   add_lowering(call.range.begin, fmt::format(R"("?variadic:{}"({}))",
                                              cursor_.get_token(call.token_index).kind == TokenKind::kWord

@@ -181,9 +181,9 @@ bool skip_normalized_value(std::string_view& rest, size_t depth) {
   rest.remove_prefix(1);
   std::string_view previous_key;
   for (bool has_item = !rest.starts_with(closing_bracket); has_item; has_item = consume_prefix(rest, ", ")) {
-    if (const char* begin = rest.data(); is_object) {
+    if (const std::string_view start = rest; is_object) {
       if (!rest.starts_with('"') || !skip_string()) return false;
-      const std::string_view key(begin, rest.data());
+      const std::string_view key = start.substr(0, start.size() - rest.size());
       if (std::pair(key.size(), key) <= std::pair(previous_key.size(), previous_key) ||
           !consume_prefix(rest, ": "))
         return false;

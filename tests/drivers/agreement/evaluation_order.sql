@@ -30,3 +30,4 @@ SELECT q.b FROM (VALUES ((true)), ((false)), ((true))) q (b) WHERE q.b;
 INSERT INTO w (k, s) VALUES ('number', '1'), ('word', 'a'); SELECT (k = 'number' AND n > 0)::int * rank() OVER () FROM (SELECT k, s::int AS n FROM w) q ORDER BY 1; SELECT max((k = 'number' AND n > 0)::int) FROM (SELECT 'word' AS k) x FULL JOIN (SELECT k, CAST(w.s AS bigint) AS n FROM w) q USING (k);
 SELECT *, count(day) OVER () FROM users LEFT JOIN (SELECT id::int, amount::text, spent_at::date AS day FROM expenses) q (id, a) USING (id) ORDER BY a, id;
 SELECT int4send(-2), int8send(i), float4send(r::real), float8send('NaN'), uuid_send(u) FROM t ORDER BY id;
+INSERT INTO w (k, s) VALUES ('number', '1'), ('word', 'a'); SELECT k = 'number' AND s::numeric > 0 FROM w ORDER BY 1; SELECT max((k = 'number' AND n > 0)::int) FROM (SELECT 'word' AS k) x FULL JOIN (SELECT k, s::numeric(20,2) AS n FROM w) q USING (k);
