@@ -95,3 +95,13 @@ The other 1,477 fall into the five accepted classes of the first table.
 ## At 521a80c
 
 Seeds 8001 to 8009, 1,103,125 statements against PostgreSQL 18: no silent difference. A developer also ran 10,000 cases of seed 7311 on the typing fixes, with the same counts as before them.
+
+## Regression files after issue 35
+
+The 46 files are `FILE_NAMES` in `tools/differential/regression.py`. Of 9,923 statements that PostgreSQL accepts,
+7,012 agree, 1,096 are refused, 1,775 need a refused statement and 40 differ; 20 invalid ones are accepted. The earlier
+5,626 of 7,194 used another denominator, so the two figures are not comparable.
+
+Of the 40, 21 read the catalog (9 are the text of `pg_get_viewdef`, which also shows the internal name of a temporary
+schema), 15 are window queries whose ORDER BY has ties (7 of them classified by their text only), 2 are the last digit
+of `cbrt`, and 2 follow a rolled-back statement that consumed a sequence value in PostgreSQL.

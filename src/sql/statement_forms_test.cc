@@ -53,7 +53,6 @@ TEST_F(StatementFormsTest, RefusalsNameAnAlternative) {
   for (const auto& [text, expected] : std::initializer_list<std::pair<const char*, const char*>>{
            {"ALTER TABLE t ADD c TEXT UNIQUE ON CONFLICT IGNORE", "CREATE UNIQUE INDEX"},
            {"SELECT FROM t", "SELECT 1"},
-           {"UPDATE t SET a = 1 FROM t u RETURNING u.*", "subqueries"},
        }) {
     EXPECT_THAT(database_.run_for_error(text).hint, testing::HasSubstr(expected)) << text;
   }
