@@ -491,6 +491,50 @@ TEST_F(EngineTest, LongAndShortCommandsSurvivePausesAndDiscards) {
   EXPECT_FALSE(refused_index_);
 }
 
+// A paused master's tasks are all ready at once, so one worker takes them together.
+TEST_F(EngineTest, ShortCommandsLeaveTheGroupOfARunawayOne) {
+  Master& master = *master_->find_master();
+  for (const uint64_t runaway_connection_id : {1, 4}) {
+    master.pause();
+    std::map<uint64_t, uint64_t> numbers;  // By connection.
+    for (uint64_t id = 1; id <= 8; ++id)
+      numbers[id] = submit({id == runaway_connection_id ? kRunawayQuery : "CALL credit(1)"}, id);
+    master.resume();
+    const uint64_t runaway_number = numbers.extract(runaway_connection_id).mapped();
+    for (const auto& [id, number] : numbers) EXPECT_FALSE(wait_for_result(number).error);
+    EXPECT_FALSE(results_.contains(runaway_number));
+    master.cancel(master_->get_origin(), runaway_connection_id);
+    EXPECT_EQ(wait_for_result(runaway_number).error->sqlstate, sqlstate::kQueryCanceled);
+  }
+  EXPECT_EQ(execute("SELECT sum(balance) FROM accounts"), 14);
+}
+
+// The plans of the workers still predict the old table's pages, which then belong to other trees.
+TEST_F(EngineTest, GroupsOfPreparedStatementsLoseNoUpdateAcrossSchemaChanges) {
+  std::mt19937 random(3);
+  for (int round_index = 0; round_index < 3; ++round_index) {
+    constexpr int kCommandCount = 6000;
+    std::vector<Task> tasks;
+    for (uint64_t index = 0; index < kCommandCount; ++index) {
+      const sql::Statement statement{"CALL credit($1)", {}, {fmt::to_string(random() % 5000)}};
+      tasks.push_back({.id = {master_->get_origin(), ++last_number_},
+                       .connection_id = index % 100,
+                       .work = make_shared_bytes(encode(Work(sql::Command{"admin", {statement}})))});
+    }
+    const size_t result_count = results_.size() + kCommandCount;
+    master_->find_master()->submit(std::move(tasks));
+    run_until([&] { return results_.size() == result_count; });
+    EXPECT_EQ(execute("SELECT sum(balance) FROM accounts"), kCommandCount);
+    execute("DROP TABLE accounts");
+    execute("INSERT INTO notes (body) VALUES (hex(zeroblob(90000)))");
+    execute("CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL) WITHOUT ROWID");
+    execute(
+        "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 4999) "
+        "INSERT INTO accounts SELECT i, 0 FROM n");
+  }
+  EXPECT_FALSE(refused_index_);
+}
+
 TEST_F(EngineTest, CommandPastItsDeadlineDoesNotRun) {
   EXPECT_EQ(wait_for_result(submit({"CALL credit(1)"}, 1, Clock::now())).error->sqlstate,
             sqlstate::kQueryCanceled);

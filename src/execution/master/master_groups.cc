@@ -10,8 +10,6 @@ using enum TaskGroup::State;
 // A group gives its other tasks back once one has taken the first of these, or all together the second.
 constexpr Duration kMaxGroupedTaskDuration = std::chrono::microseconds(500);
 constexpr Duration kMaxGroupDuration = std::chrono::milliseconds(1);
-constexpr size_t kMaxGroupedTaskCount =
-    CommandQueue::kMaxRunningCounts[static_cast<size_t>(Priority::kNormal)];
 
 }  // namespace
 
@@ -28,9 +26,9 @@ bool Master::run_task() {
   if (group.members.empty()) return false;
   absl::Cleanup unlist_after_exception = [&] { use_scheduler([&] { std::erase(groups_, &group); }); };
 
-  absl::InlinedVector<std::string_view, WorkGroup::kMaxSize> encoded_works;
-  for (const TaskGroup::Member& member : group.members) encoded_works.push_back(*member.work);
-  WorkGroup works(replica_, encoded_works, /*reads_records=*/true);
+  WorkGroup::EncodedWorks encoded_works;
+  for (const TaskGroup::Member& member : group.members) encoded_works.push_back({*member.work});
+  WorkGroup works(replica_, encoded_works);
   // Alone, a worker sequences each attempt at once, so that it cannot conflict with the next. Beside others,
   // that would move dozens of cache lines between cores for each task.
   run_members(group, works, /*defers_sequencing=*/has_other_workers && group.members.size() > 1, now);
@@ -41,8 +39,7 @@ bool Master::run_task() {
 
 void Master::take_tasks(TaskGroup& group, TimePoint now) {
   const size_t max_count =
-      std::min(WorkGroup::get_target_size(workers_.get_mean_task_time()),
-               std::max<size_t>(kMaxGroupedTaskCount / std::max<size_t>(workers_.get_active_count(), 1), 1));
+      WorkGroup::get_target_size(workers_.get_mean_task_time(), workers_.get_active_count());
   while (group.members.size() < max_count) {
     const std::optional<Run> run = scheduler_.start_task(now);
     if (!run) break;
@@ -63,9 +60,11 @@ void Master::take_tasks(TaskGroup& group, TimePoint now) {
 }
 
 void Master::run_members(TaskGroup& group, WorkGroup& works, bool defers_sequencing, TimePoint started_at) {
+  const auto is_postponed =
+      defers_sequencing ? works.predict_conflicts() : std::bitset<WorkGroup::kMaxSize>();
   for (size_t position = 0; position < group.members.size(); ++position) {
     TaskGroup::Member& member = group.members[position];
-    if (member.state.load(std::memory_order_relaxed) != kWaiting) continue;
+    if (is_postponed[position] || member.state.load(std::memory_order_relaxed) != kWaiting) continue;
     const TimePoint now = position == 0 ? started_at : WorkerPool::start_next_task();
     if (now - started_at > kMaxGroupDuration || (position != 0 && is_full())) {
       return use_scheduler([&] {
@@ -94,6 +93,7 @@ bool Master::sequence_members(TaskGroup& group) {
   bool has_ended = true;
   use_scheduler([&] {
     for (TaskGroup::Member& member : group.members) {
+      has_ended &= member.state.load(std::memory_order_relaxed) != kWaiting;
       if (member.state.load(std::memory_order_relaxed) != kExecuted) continue;
       const Verdict& verdict =
           verdicts.emplace_back(judge_attempt(member.run, member.executed, member.executed.finished_at));
