@@ -19,6 +19,9 @@ THREE_NODES = ("a1", "b1", "c1")
 OLD_PART_BYTES = 16 * PAGE_BYTES
 SCHEMA = """CREATE TABLE items (note TEXT); INSERT INTO items VALUES ('first-note');
             CREATE PROCEDURE add_item(note TEXT) AS $$ INSERT INTO items VALUES (:note); $$"""
+LARGE_ROW_COUNT = 2000  # One page each, so the write-back of an update of all is deferred.
+CREATE_LARGE_TABLE = ("CREATE TABLE large AS SELECT 0 AS amount, repeat('x', 3000) AS note "
+                      f"FROM ({make_series(LARGE_ROW_COUNT)}) AS numbers")
 
 
 def start_with_schema(deploy, *node_names):
@@ -170,6 +173,62 @@ def test_copy_with_pages_of_a_later_checkpoint_gives_no_wrong_rows(deploy, tmp_p
         stop_current_node(deployment, node)
     deployment.start_node(node)
     assert query_until_available(node, "SELECT count(*) FROM receipts") == [(2000,)]
+
+
+def write_checkpoint(deployment, node, backup_directory):
+    deployment.run_command("backup", "--node", node.name, "--output", backup_directory)
+
+
+def test_copy_whose_database_file_precedes_its_journal_gives_no_deleted_rows(deploy, tmp_path):
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    node.query(CREATE_LARGE_TABLE)
+    insert = "INSERT INTO receipts SELECT i, repeat('{}', 1000) FROM ({}) AS numbers"
+    # The padding separates the reused pages from the root page, whose neighbors are journaled with it.
+    node.query("CREATE TABLE receipts (id INTEGER PRIMARY KEY, note TEXT);"
+               "CREATE TABLE padding AS SELECT zeroblob(400000) AS contents")
+    node.query(insert.format("old", make_series(1500)))
+    write_checkpoint(deployment, node, tmp_path / "first")
+    node.query("DELETE FROM receipts")
+    deployment.stop_node(node)
+    earlier_pages = find_database_file(node).read_bytes()
+    faults = DiskFaults(tmp_path / "faults")
+    deployment.start_node(node, env=faults.environment)
+    with faults.hang_calls("flush", thread_name="write_back"):
+        query_until_available(node, insert.format("new", make_series(100)))
+        node.query("UPDATE large SET amount = 1")
+        write_checkpoint(deployment, node, tmp_path / "second")
+        deployment.kill_node(node)
+    find_database_file(node).write_bytes(earlier_pages)
+    deployment.start_nodes()
+    assert node.query("SELECT substr(note, 1, 3), count(*) FROM receipts GROUP BY 1") == [("new", 100)]
+
+
+def start_with_journal(deploy, tmp_path, faults):
+    """Returns a killed sole voter whose journal has all pages of the table `large`."""
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    node.query(CREATE_LARGE_TABLE)
+    deployment.stop_node(node)
+    deployment.start_node(node, env=faults.environment)
+    with faults.hang_calls("flush", thread_name="write_back"):
+        query_until_available(node, "UPDATE large SET amount = 1")
+        write_checkpoint(deployment, node, tmp_path / "backup")
+        deployment.kill_node(node)
+    return deployment, node
+
+
+def test_unreadable_sector_of_the_journal_fails_only_its_page(deploy, tmp_path):
+    faults = DiskFaults(tmp_path / "faults")
+    deployment, node = start_with_journal(deploy, tmp_path, faults)
+    faults.make_unreadable(find_database_file(node).with_name("double_write"), 500 * PAGE_BYTES)
+    process = deployment.start_node(node, env=faults.environment)
+    wait_until(lambda: node.get_metric("quorate_written_back_pages_total") > LARGE_ROW_COUNT
+               or process.poll() is not None, "the write-back has ended")
+    assert process.poll() is None
+    assert query_until_available(node, "SELECT note FROM items") == [("first-note",)]
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        node.query("SELECT sum(amount) FROM large")
 
 
 @pytest.mark.parametrize("pattern, text, error", [

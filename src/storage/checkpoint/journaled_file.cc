@@ -43,9 +43,24 @@ PageNumber get_page_number(uint64_t offset) {
   return offset / kPageBytes + 1;
 }
 
+// Like File::read_at, but a page with a bad sector reads as zeros, which fail its checksum.
+size_t read_tolerating_bad_sectors(File& file, uint64_t offset, std::span<char> buffer) {
+  try {
+    return file.read_at(offset, buffer);
+  } catch (const CorruptionError&) {
+    std::ranges::fill(buffer, 0);
+  }
+  if (buffer.size() > kPageBytes) {
+    for (size_t done = 0; done < buffer.size(); done += kPageBytes)
+      read_tolerating_bad_sectors(file, offset + done, buffer.subspan(done, kPageBytes));
+  }
+  return buffer.size();
+}
+
 }  // namespace
 
-// Has a queue for each file. Takes reads of single pages.
+// Has a queue for each file. Takes reads of single pages. A read fails if its page leaves its position
+// meanwhile, since an unpublished version may have taken that.
 class JournaledFile::Queue final : public ReadQueue {
  public:
   Queue(JournaledFile& file, size_t depth)
@@ -66,7 +81,8 @@ class JournaledFile::Queue final : public ReadQueue {
   void finish_reads(size_t min_count, Duration timeout, OnFinished on_finished) override {
     const auto finish_journal_read = [&](uint64_t tag, bool has_succeeded) {
       const auto [number, location, buffer] = journal_reads_.extract(tag).mapped();
-      on_finished(tag, has_succeeded && has_page(ConstPageSpan(buffer, kPageBytes), number, location));
+      on_finished(tag, has_succeeded && has_page(ConstPageSpan(buffer, kPageBytes), number, location) &&
+                           file_.find_page(number) == location);
     };
     const auto finish_database_read = [&](uint64_t tag, bool has_succeeded) {
       --database_read_count_;
@@ -103,7 +119,7 @@ JournaledFile::JournaledFile(FileSystem& file_system, std::filesystem::path dire
 size_t JournaledFile::read_at(uint64_t offset, std::span<char> buffer) {
   if (journal_page_count_ == 0) return database_->read_at(offset, buffer);
   while (true) {
-    // Once its segment has ended, a position may be reused.
+    // Once its segment has ended, a position may be reused, even for an unpublished version of the same page.
     const uint64_t ended_count = ended_segment_count_;
     std::vector<std::pair<size_t, Location>> journaled_pages;  // By offset in `buffer`.
     for (size_t done = 0; done < buffer.size(); done += kPageBytes) {
@@ -112,16 +128,13 @@ size_t JournaledFile::read_at(uint64_t offset, std::span<char> buffer) {
     }
     const bool needs_database = journaled_pages.size() * kPageBytes < buffer.size();
     const size_t byte_count = needs_database ? database_->read_at(offset, buffer) : buffer.size();
-    bool is_intact = true;
     for (const auto& [done, location] : journaled_pages) {
       const PageSpan page = buffer.subspan(done).first<kPageBytes>();
-      if (journal_->read_at(uint64_t{location.position} * kPageBytes, page) == kPageBytes &&
-          has_page(page, get_page_number(offset + done), location))
-        continue;
-      std::ranges::fill(page, 0);  // An earlier version would pass the caller's checks.
-      is_intact = false;
+      if (journal_->read_at(uint64_t{location.position} * kPageBytes, page) != kPageBytes ||
+          !has_page(page, get_page_number(offset + done), location))
+        std::ranges::fill(page, 0);  // An earlier version would pass the caller's checks.
     }
-    if (is_intact || ended_count == ended_segment_count_) return byte_count;
+    if (journaled_pages.empty() || ended_count == ended_segment_count_) return byte_count;
   }
 }
 
@@ -343,7 +356,8 @@ std::vector<PageNumber> JournaledFile::read_page_numbers(const JournalSegment& e
 
 void JournaledFile::read_journal(uint32_t position, std::span<AlignedPage> pages) {
   const uint64_t offset = uint64_t{position} * kPageBytes;
-  if (pages.empty() || journal_->read_at(offset, get_bytes(pages)) == pages.size_bytes()) return;
+  if (pages.empty() || read_tolerating_bad_sectors(*journal_, offset, get_bytes(pages)) == pages.size_bytes())
+    return;
   throw CorruptionError(
       fmt::format("{} ends before offset {}", get_journal_path().string(), offset + pages.size_bytes()));
 }

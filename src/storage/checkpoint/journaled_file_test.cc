@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "base/read_queue.h"
 #include "base/temporary_directory.h"
 #include "storage/checkpoint/write_back.h"
 #include "storage/loading/page_loader.h"
@@ -194,6 +195,34 @@ TEST(JournaledFileTest, WriteReplacesAPageOfTheJournalForGood) {
     evict_pages(store);
     EXPECT_EQ(read_model(store, store.open_committed_snapshot(), model), model);
   }
+}
+
+TEST(JournaledFileTest, DelayedReadNeverGetsAnUnpublishedVersionFromAReusedPosition) {
+  constexpr PageNumber kNumber = 2;
+  const TemporaryDirectory directory;  // Its queue starts a read only in finish_reads.
+  JournaledFile file(get_posix_file_system(), directory.get_path(), {});
+  const auto commit_page = [&](uint32_t checkpoint_number) {
+    const auto format_page = [&](PageNumber number, PageSpan page) {
+      seal_page(page, {number, checkpoint_number});
+    };
+    file.commit_segment({.checkpoint_number = checkpoint_number, .metadata = {.layout_id = kInitialLayoutId}},
+                        {kNumber}, format_page, skip_pacing);
+  };
+  commit_page(1);
+  file.publish_segment();
+  AlignedPage page{};
+  std::unique_ptr<ReadQueue> queue;
+  try {
+    queue = file.open_read_queue(1);
+  } catch (const StorageError& error) {
+    GTEST_SKIP() << error.what();
+  }
+  queue->add_read(get_page_offset(kNumber), page.bytes, /*tag=*/0);
+  while (file.write_back_pages(1)) continue;
+  commit_page(2);
+  std::optional<bool> has_succeeded;
+  queue->finish_reads(1, std::chrono::minutes(1), [&](uint64_t /*tag*/, bool result) { has_succeeded = result; });
+  EXPECT_TRUE(!has_succeeded.value() || verify_page(page.bytes).value().checkpoint_number == 1);
 }
 
 TEST(JournaledFileTest, ReadsAndLoadsSeeTheCheckpointWhileAThreadWritesBack) {
