@@ -221,7 +221,8 @@ TEST(JournaledFileTest, DelayedReadNeverGetsAnUnpublishedVersionFromAReusedPosit
   while (file.write_back_pages(1)) continue;
   commit_page(2);
   std::optional<bool> has_succeeded;
-  queue->finish_reads(1, std::chrono::minutes(1), [&](uint64_t /*tag*/, bool result) { has_succeeded = result; });
+  queue->finish_reads(1, std::chrono::minutes(1),
+                      [&](uint64_t /*tag*/, bool result) { has_succeeded = result; });
   EXPECT_TRUE(!has_succeeded.value() || verify_page(page.bytes).value().checkpoint_number == 1);
 }
 
