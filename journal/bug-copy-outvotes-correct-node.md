@@ -1,10 +1,10 @@
-# A node and its copy outvote the last correct node
+# A node and its copy outvoted the last correct node
 
-Open. Found by an independent tester.
-
-- Symptom: Of three nodes, b1 has a changed row under a valid checksum. c1 is replaced, and receives its snapshot from b1. Within 50 s, verification repairs a1 from them, and the correct row is gone from all nodes.
-- Cause: Verification counts each node that answers as an independent witness. A snapshot or an in-place repair copies its source's pages without comparing them with a third node.
-- Exposure: The change must be younger than the source's last pass, so about one `verify_interval`. With six nodes that all answer, three copies of the source are needed.
-- Workaround: Run `quorate verify` before a node is replaced.
-- Options: A node that has received pages abstains until it has compared them with a node other than their source, which needs a durable mark. Or an outvoted node keeps its pages in `damaged/`, which saves the row but still serves the wrong one.
-- Test: `tests/known_bugs/test_known_storage_bugs.py`.
+- Found by: an independent tester.
+- Symptom: Of three nodes, b1 had a changed row under a valid checksum. c1 was replaced, and received its snapshot from b1. Within 50 s, verification repaired a1 from them, and the correct row was gone from all nodes.
+- Cause: Verification counted each node that answered as an independent witness.
+- Fix: An installed snapshot has the marker `state/is_unconfirmed_copy`. Such a node counts among the nodes that answer, but toward no majority. It removes the marker after a pass in which two peers agreed with it on every part.
+  An in-place repair copies single pages without a marker, and nodes can also be wrong alike. So an outvoted node first saves its pages or records in `damaged/`.
+- Rejected: requiring three agreeing peers, which ends all automatic repair on three nodes.
+- Cost: A confirming pass reads two peers instead of one. On three nodes, a difference is only reported while one of the other two is unconfirmed. One failed comparison defers the confirmation to the next pass.
+- Tests: `test_node_and_its_copy_do_not_outvote_the_last_correct_node` and `test_repaired_node_outvotes_others_again_after_a_pass` in `tests/backup/test_verify.py`. No test has outvoted records.

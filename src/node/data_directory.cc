@@ -20,6 +20,7 @@ constexpr const char* kDamageHistoryMarker = "has_found_damage";
 constexpr const char* kDataLossMarker = "has_lost_data";
 constexpr const char* kCommitLossMarker = "has_lost_commits";
 constexpr const char* kPartialSnapshotMarker = "may_lack_pages";
+constexpr const char* kUnconfirmedCopyMarker = "is_unconfirmed_copy";
 
 struct Identity {
   std::string cluster_name;
@@ -229,6 +230,20 @@ void DataDirectory::mark_incoming_snapshot_partial() const {
 
 bool DataDirectory::may_lack_pages() const {
   return file_system_.has_file(get_state_path() / kPartialSnapshotMarker);
+}
+
+bool DataDirectory::is_unconfirmed_copy() const {
+  return file_system_.has_file(get_state_path() / kUnconfirmedCopyMarker);
+}
+
+void DataDirectory::mark_incoming_snapshot_unconfirmed() const {
+  file_system_.open_file(get_incoming_path() / kUnconfirmedCopyMarker, Caching::kBuffered);
+  file_system_.flush_directory(get_incoming_path());
+}
+
+void DataDirectory::clear_unconfirmed_copy() const {
+  file_system_.remove_file(get_state_path() / kUnconfirmedCopyMarker);
+  file_system_.flush_directory(get_state_path());
 }
 
 // Returns false if it has discarded the snapshot.

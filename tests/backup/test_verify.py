@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import os
 import random
 import re
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -124,6 +126,41 @@ def test_row_that_was_altered_under_a_valid_checksum_is_repaired_unaided(deploym
     restart_with_other_text(deployment, node, "note-one", "note-two")
     wait_for_original_note(node)
     assert sum("received a snapshot" in other.read_log() for other in deployment.nodes) == 1
+
+
+def test_node_and_its_copy_do_not_outvote_the_last_correct_node(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(preferred_master_site="a", log_retention="1MiB", verify_interval="1000d")
+    deployment.start_nodes()
+    master, source, replaced = deployment.nodes
+    master.query("CREATE TABLE notes AS SELECT 'orig' || 'inal' AS body")
+    for _ in range(72):  # More than a log segment, so that an empty node needs a snapshot.
+        master.query("DELETE FROM notes WHERE CAST(body AS BYTEA) = %b", os.urandom(1 << 20))
+    for node in deployment.nodes:  # Each writes a checkpoint, and trims its log.
+        deployment.run_command("backup", "--node", node.name, "--output", tmp_path / node.name)
+    deployment.stop_node(source)
+    replace_stored_text(source, "original", "modified")
+    deployment.start_node(source)
+    wait_until(source.is_healthy, "b1 serves")
+    deployment.stop_node(replaced)
+    shutil.rmtree(replaced.data_directory)
+    deployment.start_node(replaced)
+    wait_until(replaced.is_healthy, "c1 serves")
+    deployment.run_command("verify", "--in-place", expected_exit_code=1)
+    wait_until(lambda: re.search("has a majority|received a snapshot", master.read_log()), "a1 has compared")
+    assert "received a snapshot" not in master.read_log()
+    assert master.query("SELECT body FROM notes") == [("original",)]
+
+
+def test_repaired_node_outvotes_others_again_after_a_pass(deployment):
+    deployment.set_keys(verify_interval="2s")
+    deployment.restart_nodes_in_turn()
+    for node in deployment.nodes[1:]:
+        restart_with_other_text(deployment, node, "note-one", "note-two")
+        wait_for_original_note(node)
+        assert b"note-two" in (node.data_directory / "damaged/1/outvoted_pages").read_bytes()
+        wait_until(lambda: not (node.data_directory / "state/is_unconfirmed_copy").exists(),
+                   f"{node.name} has confirmed its copy")
 
 
 def test_nodes_without_a_majority_report_their_difference_and_keep_their_pages(deploy):

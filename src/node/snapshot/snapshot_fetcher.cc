@@ -416,6 +416,7 @@ void SnapshotFetcher::install_snapshot(SnapshotClient& client, const storage::Ch
   }
   const bool is_delta = is_state_delta(directory_.get_incoming_path());
   remove_previous_source(directory_);
+  directory_.mark_incoming_snapshot_unconfirmed();
   directory_.complete_incoming_snapshot();
   client.close_session();
   spdlog::info("received a snapshot; the last attempt copied {} MiB, as {}",

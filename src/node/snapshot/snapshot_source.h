@@ -84,7 +84,9 @@ class SnapshotSource {
                                                       const snapshot_protocol::RunOperatorAction& request);
   std::optional<snapshot_protocol::HashState::Reply> answer_peer(
       NodeId peer, uint64_t, const snapshot_protocol::HashState& request) {
-    return hasher_.poll_job(peer, request);
+    snapshot_protocol::HashState::Reply reply = hasher_.poll_job(peer, request);
+    reply.is_unconfirmed_copy = reply.is_finished && directory_.is_unconfirmed_copy();
+    return reply;
   }
   std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::StartVerification& request) {
     start_verification_(request.part);

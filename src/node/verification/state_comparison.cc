@@ -30,15 +30,22 @@ bool has_different_positions(const StateHashes& hashes) {
   });
 }
 
-// Calls `visitor` with each node whose value is not that of a majority, and with whether there is one.
+// Calls `visitor` with each node whose value is not that of a majority, and with whether there is one even
+// without the unconfirmed copies.
 template <typename Value>
-void visit_minority(const std::vector<std::pair<NodeId, Value>>& values, auto visitor) {
+void visit_minority(const StateHashes& hashes, const std::vector<std::pair<NodeId, Value>>& values,
+                    auto visitor) {
   const auto has_majority = [&](const auto& candidate) {
     return 2 * std::ranges::count(std::views::values(values), candidate.second) > std::ssize(values);
   };
   const auto majority = std::ranges::find_if(values, has_majority);
+  const auto is_witness = [&](const auto& entry) {
+    return majority != values.end() && entry.second == majority->second &&
+           !hashes.at(entry.first).is_unconfirmed_copy;
+  };
   for (const auto& [id, value] : values) {
-    if (majority == values.end() || value != majority->second) visitor(id, majority != values.end());
+    if (majority == values.end() || value != majority->second)
+      visitor(id, 2 * std::ranges::count_if(values, is_witness) > std::ssize(values));
   }
 }
 
@@ -54,7 +61,7 @@ void find_page_dissents(const StateHashes& hashes, storage::LayoutId layout_id, 
     }
     // The other nodes may have outdated contents of a free page.
     if (is_unknown) continue;
-    visit_minority(values, [&](NodeId id, bool is_outvoted) {
+    visit_minority(hashes, values, [&](NodeId id, bool is_outvoted) {
       dissents[id].pages.insert(number);
       if (is_outvoted) dissents[id].outvoted_pages.insert(number);
     });
@@ -73,7 +80,7 @@ void find_record_dissents(const StateHashes& hashes, std::map<NodeId, Dissent>& 
       if (reply.error.empty())
         values.emplace_back(id, found != reply.record_digests.end() ? found->digest : PartDigest());
     }
-    visit_minority(values, [&](NodeId id, bool is_outvoted) {
+    visit_minority(hashes, values, [&](NodeId id, bool is_outvoted) {
       dissents[id].record_parts.push_back(part);
       dissents[id].has_outvoted_records |= is_outvoted;
     });

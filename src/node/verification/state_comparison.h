@@ -38,7 +38,7 @@ class StateSampler {
 struct Dissent {
   storage::PageSet pages;
   std::vector<std::string> record_parts;
-  // Those of the above for which another version has a majority.
+  // Those of the above for which another version has a majority, not counting unconfirmed copies.
   storage::PageSet outvoted_pages;
   bool has_outvoted_records = false;
 };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
+#include <ranges>
 
 #include "base/metrics.h"
 #include "base/thread.h"
@@ -23,12 +24,23 @@ constexpr uint64_t kMaxBytesPerSecond = 200 * kMiB;
 constexpr PageNumber kPagesPerStep = 1024;
 constexpr Duration kRequestPollInterval = std::chrono::milliseconds(200);
 
+// One of them may be the source of the copy.
+constexpr int kMinConfirmingPeerCount = 2;
+
 struct VerifierClosed : std::exception {};
+
+bool has_confirming_peers(const StateHashes& hashes) {
+  const auto& own_reply = hashes.at(RpcEndpoint::kSelf);
+  return own_reply.error.empty() && std::ranges::count_if(std::views::values(hashes), [&](const auto& reply) {
+                                      return reply.error.empty() && reply.layout_id == own_reply.layout_id;
+                                    }) > kMinConfirmingPeerCount;
+}
 
 }  // namespace
 
-Verifier::Verifier(RpcEndpoint& rpc, execution::Replica& replica, PeerLister list_peers, Duration interval)
+Verifier::Verifier(RpcEndpoint& rpc, const DataDirectory& directory, execution::Replica& replica, PeerLister list_peers, Duration interval)
     : rpc_(rpc),
+      directory_(directory),
       replica_(replica),
       list_peers_(std::move(list_peers)),
       interval_(interval),
@@ -59,6 +71,7 @@ void Verifier::run_passes() {
   for (TimePoint start_time = Clock::now() + std::min(kFirstPassDelay, interval_);; pass_count.Increment()) {
     for (; Clock::now() < start_time; wait_for(kRequestPollInterval)) run_requested_comparisons();
     start_time = Clock::now() + interval_;
+    is_confirming_copy_ = directory_.is_unconfirmed_copy();
     const uint64_t step_count =
         replica_.get_pages().get_file_bytes() / storage::kPageBytes / kPagesPerStep + 1;
     const uint64_t first_step = std::random_device()();
@@ -74,6 +87,7 @@ void Verifier::run_passes() {
     verify_record_files();
     verify_part(std::nullopt, /*asks_all_peers=*/false);
     verify_steps(record_step, step_count);
+    if (std::exchange(is_confirming_copy_, false)) directory_.clear_unconfirmed_copy();
   }
 }
 
@@ -102,16 +116,20 @@ void Verifier::verify_pages(storage::PageRange range, bool asks_all_peers) {
 // Only a difference that two comparisons find counts. The second includes all peers.
 void Verifier::verify_part(const StatePart& part, bool asks_all_peers) {
   std::vector<NodeId> ids = list_peers_();
+  is_confirming_copy_ &= std::ssize(ids) >= kMinConfirmingPeerCount;
   if (ids.empty() && !part) return;
   // A node may have copied its neighbor's wrong page, so the peer is a random one.
   std::ranges::shuffle(ids, std::random_device());
   ids.insert(ids.begin(), RpcEndpoint::kSelf);
   const auto compare_nodes = [&](size_t node_count) {
-    return find_dissents(sampler_.collect_hashes(std::span(ids).first(std::min(node_count, ids.size())), part,
-                                                 get_bytes_per_second()),
-                         part);
+    const StateHashes hashes = sampler_.collect_hashes(std::span(ids).first(std::min(node_count, ids.size())),
+                                                       part, get_bytes_per_second());
+    std::map<NodeId, Dissent> dissents = find_dissents(hashes, part);
+    is_confirming_copy_ &= dissents.empty() && has_confirming_peers(hashes);
+    return dissents;
   };
-  const std::map<NodeId, Dissent> first_dissents = compare_nodes(asks_all_peers ? ids.size() : 2);
+  const std::map<NodeId, Dissent> first_dissents = compare_nodes(
+      asks_all_peers ? ids.size() : 1 + (is_confirming_copy_ ? kMinConfirmingPeerCount : 1));
   if (!first_dissents.contains(RpcEndpoint::kSelf)) return;
   for (const auto& [id, dissent] : compare_nodes(ids.size())) {
     if (id == RpcEndpoint::kSelf) {
@@ -129,6 +147,7 @@ void Verifier::report_dissent(const Dissent& dissent, const Dissent& earlier_dis
     if (!earlier_dissent.pages.contains(number)) continue;
     (dissent.outvoted_pages.contains(number) ? outvoted_pages : pages).insert(number);
   }
+  if (!keep_outvoted_data(outvoted_pages, dissent.has_outvoted_records)) return storage::count_damage();
   if (!outvoted_pages.is_empty()) {
     spdlog::error("this node's data is damaged: {} pages from page {} on differ from those of most nodes",
                   outvoted_pages.get_page_count(), *outvoted_pages.find_at_or_after(0));
@@ -140,8 +159,44 @@ void Verifier::report_dissent(const Dissent& dissent, const Dissent& earlier_dis
   } else if (!pages.is_empty() || !dissent.record_parts.empty()) {
     storage::count_damage();
     spdlog::error(
-        "the nodes differ in {}, and no version has a majority; run `quorate verify`",
+        "the nodes differ in {}, and no version has a majority of independent copies; run `quorate verify`",
         pages.is_empty() ? dissent.record_parts.front() : fmt::format("page {}", *pages.find_at_or_after(0)));
+  }
+}
+
+// Skips what an earlier call has kept. Returns false if it fails, and the data must then stay as it is.
+bool Verifier::keep_outvoted_data(const storage::PageSet& pages, bool includes_records) {
+  const storage::Damage damage = storage::get_damage();
+  storage::PageSet new_pages = pages;
+  new_pages.erase(damage.differing_pages);
+  const std::filesystem::path pages_path = directory_.get_outgoing_path() / "outvoted_pages";
+  const std::filesystem::path records_path = directory_.get_outgoing_path() / "outvoted_records";
+  includes_records &= !damage.has_damaged_records;
+  if (new_pages.is_empty() && !includes_records) return true;
+  try {
+    std::filesystem::create_directories(directory_.get_outgoing_path());
+    std::filesystem::remove(pages_path);
+    std::filesystem::remove_all(records_path);
+    storage::DatabaseFile& file = replica_.get_pages().get_file();
+    const auto checkpoint = file.get_checkpoint();
+    if (!new_pages.is_empty()) {
+      const std::unique_ptr<File> output = directory_.get_file_system().open_file(pages_path, Caching::kBuffered);
+      new_pages.visit_ranges([&](storage::PageRange range) {
+        file.visit_stored_pages(checkpoint->layout, range, [&](PageNumber, const storage::PageBytes* page) {
+          if (page != nullptr) output->write_at(output->get_size(), *page);
+        });
+      });
+      output->flush();
+    }
+    while (includes_records && !replica_.get_record_store().export_checkpoint(
+                                   file.get_checkpoint()->metadata.position.index, records_path))
+      wait_for(kRequestPollInterval);
+    directory_.get_quarantine().move_files(std::array{pages_path, records_path}, std::nullopt);
+    return true;
+  } catch (const std::runtime_error& error) {
+    spdlog::error("this node's data differs from that of most nodes, and stays until it can be saved: {}",
+                  error.what());
+    return false;
   }
 }
 
