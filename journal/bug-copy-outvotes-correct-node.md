@@ -7,4 +7,4 @@
   An in-place repair copies single pages without a marker, and nodes can also be wrong alike. So an outvoted node first saves its pages or records in `damaged/`.
 - Rejected: requiring three agreeing peers, which ends all automatic repair on three nodes.
 - Cost: A confirming pass reads two peers instead of one. On three nodes, a difference is only reported while one of the other two is unconfirmed. One failed comparison defers the confirmation to the next pass.
-- Tests: `test_node_and_its_copy_do_not_outvote_the_last_correct_node` and `test_repaired_node_outvotes_others_again_after_a_pass` in `tests/backup/test_verify.py`. No test has outvoted records.
+- Tests: `test_node_and_its_copy_do_not_outvote_the_last_correct_node`, `test_repaired_node_outvotes_others_again_after_a_pass` and `test_outvoted_records_are_saved_before_their_repair` in `tests/backup/test_verify.py`.

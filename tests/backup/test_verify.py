@@ -163,6 +163,27 @@ def test_repaired_node_outvotes_others_again_after_a_pass(deployment):
                    f"{node.name} has confirmed its copy")
 
 
+def test_outvoted_records_are_saved_before_their_repair(deploy):
+    deployment, other = deploy("a1", "b1", "c1"), deploy("a1")
+    deployment.set_keys(verify_interval="1000d", preferred_master_site="a")
+    for cluster, request_count in ((deployment, 1), (other, 20)):
+        cluster.start_nodes()
+        for number in range(request_count):
+            cluster.nodes[0].query(f"CREATE TABLE t{number} (id INTEGER) WITH (request_id = '{number}')")
+    master, node, _ = deployment.nodes
+    deployment.stop_node(node)
+    other.stop_node(other.nodes[0])
+    shutil.rmtree(node.data_directory / "state/records")
+    (other.nodes[0].data_directory / "state/records").rename(node.data_directory / "state/records")
+    for _ in range(30):  # Passes the index of those records.
+        master.query("INSERT INTO t0 VALUES (1)")
+    deployment.start_node(node)
+    wait_until(node.is_healthy, "b1 serves")
+    assert "node b1 differs" in deployment.run_command("verify", "--in-place", expected_exit_code=1)
+    wait_until(lambda: "received a snapshot" in node.read_log(), "b1 is repaired")
+    assert list(node.data_directory.glob("damaged/1/outvoted_records/*.ids"))
+
+
 def test_nodes_without_a_majority_report_their_difference_and_keep_their_pages(deploy):
     deployment = deploy("a1", "b1")
     deployment.set_keys(verify_interval="1s")

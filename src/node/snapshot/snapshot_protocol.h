@@ -194,7 +194,7 @@ struct HashState {
     storage::LayoutId layout_id;
     std::vector<uint64_t> page_hashes;  // See storage::PageStore::hash_pages.
     std::vector<NamedDigest> record_digests;
-    std::string error;  // Why a finished job has neither.
+    std::string error;                 // Why a finished job has neither.
     bool is_unconfirmed_copy = false;  // See DataDirectory. Such a node outvotes no other.
   };
   uint64_t job_id = 0;

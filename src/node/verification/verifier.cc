@@ -38,7 +38,8 @@ bool has_confirming_peers(const StateHashes& hashes) {
 
 }  // namespace
 
-Verifier::Verifier(RpcEndpoint& rpc, const DataDirectory& directory, execution::Replica& replica, PeerLister list_peers, Duration interval)
+Verifier::Verifier(RpcEndpoint& rpc, const DataDirectory& directory, execution::Replica& replica,
+                   PeerLister list_peers, Duration interval)
     : rpc_(rpc),
       directory_(directory),
       replica_(replica),
@@ -128,8 +129,8 @@ void Verifier::verify_part(const StatePart& part, bool asks_all_peers) {
     is_confirming_copy_ &= dissents.empty() && has_confirming_peers(hashes);
     return dissents;
   };
-  const std::map<NodeId, Dissent> first_dissents = compare_nodes(
-      asks_all_peers ? ids.size() : 1 + (is_confirming_copy_ ? kMinConfirmingPeerCount : 1));
+  const std::map<NodeId, Dissent> first_dissents =
+      compare_nodes(asks_all_peers ? ids.size() : 1 + (is_confirming_copy_ ? kMinConfirmingPeerCount : 1));
   if (!first_dissents.contains(RpcEndpoint::kSelf)) return;
   for (const auto& [id, dissent] : compare_nodes(ids.size())) {
     if (id == RpcEndpoint::kSelf) {
@@ -177,10 +178,11 @@ bool Verifier::keep_outvoted_data(const storage::PageSet& pages, bool includes_r
     std::filesystem::create_directories(directory_.get_outgoing_path());
     std::filesystem::remove(pages_path);
     std::filesystem::remove_all(records_path);
-    storage::DatabaseFile& file = replica_.get_pages().get_file();
-    const auto checkpoint = file.get_checkpoint();
     if (!new_pages.is_empty()) {
-      const std::unique_ptr<File> output = directory_.get_file_system().open_file(pages_path, Caching::kBuffered);
+      storage::DatabaseFile& file = replica_.get_pages().get_file();
+      const auto checkpoint = file.get_checkpoint();
+      const std::unique_ptr<File> output =
+          directory_.get_file_system().open_file(pages_path, Caching::kBuffered);
       new_pages.visit_ranges([&](storage::PageRange range) {
         file.visit_stored_pages(checkpoint->layout, range, [&](PageNumber, const storage::PageBytes* page) {
           if (page != nullptr) output->write_at(output->get_size(), *page);
@@ -188,9 +190,7 @@ bool Verifier::keep_outvoted_data(const storage::PageSet& pages, bool includes_r
       });
       output->flush();
     }
-    while (includes_records && !replica_.get_record_store().export_checkpoint(
-                                   file.get_checkpoint()->metadata.position.index, records_path))
-      wait_for(kRequestPollInterval);
+    if (includes_records) replica_.get_record_store().export_to(records_path);
     directory_.get_quarantine().move_files(std::array{pages_path, records_path}, std::nullopt);
     return true;
   } catch (const std::runtime_error& error) {

@@ -19,7 +19,8 @@ namespace quorate::node {
 class Verifier {
  public:
   // A pass starts once in each `interval`, and lasts at most about that long.
-  Verifier(RpcEndpoint& rpc, const DataDirectory& directory, execution::Replica& replica, PeerLister list_peers, Duration interval);
+  Verifier(RpcEndpoint& rpc, const DataDirectory& directory, execution::Replica& replica,
+           PeerLister list_peers, Duration interval);
   ~Verifier();
 
   // Compares `part` next, with all peers.
