@@ -23,7 +23,8 @@ FIRST_SEED, LAST_SEED = map(int, os.environ.get("HISTORY_SEEDS", "0-0").split("-
 CAMPAIGN_DURATION_S = float(os.environ.get("HISTORY_SECONDS", "120"))
 BENCH_RATE = os.environ.get("HISTORY_BENCH_RATE")
 # A node heals from these, so clients would not notice them.
-DEFECT_PATTERN = re.compile("check failed|has other effects|has diverged", re.IGNORECASE)
+DEFECT_PATTERN = re.compile("check failed|has other effects|has diverged|differ from those|the nodes differ",
+                            re.IGNORECASE)
 
 
 @contextlib.contextmanager
@@ -70,11 +71,11 @@ def run_faults(start_cluster, tmp_path):
         assert not (violations := format_violations(find_violations(history))), violations
         assert any(attempt.sqlstate == SUCCESS for each in history.commands for attempt in each.attempts)
         assert any(section.released_at for section in history.lock_sections)
-        for node in cluster.nodes:
-            assert not list(filter(DEFECT_PATTERN.search, node.log_file.read_text().splitlines()))
         report = wait_until(lambda: try_verify(cluster, tmp_path, injector.damaged_names),
                             "the damaged nodes are repaired", timeout_s=120)
         assert f"{', '.join(node.name for node in cluster.nodes)} have identical pages" in report
+        for node in cluster.nodes:
+            assert not list(filter(DEFECT_PATTERN.search, node.log_file.read_text().splitlines()))
 
     return run
 

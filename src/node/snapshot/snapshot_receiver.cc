@@ -143,9 +143,10 @@ void SnapshotReceiver::receive_record_file(const protocol::RecordFile& file) {
           protocol::ReadRecordFile{file.name, requested_bytes, client_.accepts_damaged_records()}));
     }
     output->write_at(offset, client_.wait_for_reply<protocol::ReadRecordFile>(std::move(replies.front())));
-    output->flush();
     replies.pop_front();
+    if ((offset + protocol::kChunkBytes) % storage::PageWriter::kMaxUnflushedBytes == 0) output->flush();
   }
+  output->flush();
   file_system_.rename_file(partial_path, get_records_path() / file.name);
 }
 

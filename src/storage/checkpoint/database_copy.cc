@@ -183,7 +183,8 @@ void DatabaseCopyTarget::write_pages(std::string_view pages) {
   for (size_t index = 0; index < trailers.size(); ++index) {
     copy_page(get_page(pages, index), add_page(trailers[index].number));
   }
-  writer_->finish();
+  // A delta only appends, so its next chunk cannot overlap these writes.
+  if (!delta_base_) writer_->finish();
 }
 
 PageSpan DatabaseCopyTarget::add_page(PageNumber number) {
@@ -214,16 +215,18 @@ void DatabaseCopyTarget::erase_pages(std::span<const PageNumber> numbers) {
     damaged_pages_.insert(number);
     if (!delta_base_) std::ranges::fill(writer_->add_page(number), 0);
   }
-  writer_->finish();
+  if (!delta_base_) writer_->finish();
 }
 
 void DatabaseCopyTarget::write_progress() {
+  writer_->finish();
   progress_.damaged_pages = damaged_pages_.serialize();
   write_checked_file(file_system_, directory_ / kProgressFileName, kPageStoreFormatVersion,
                      encode(progress_));
 }
 
 void DatabaseCopyTarget::complete_copy(const CheckpointManifest& manifest) {
+  writer_->finish();
   database_->resize(get_page_offset((delta_base_ ? progress_.delta_page_count : manifest.page_count) + 1));
   database_->flush();
   if (delta_base_)

@@ -17,6 +17,8 @@ namespace {
 using IndexEntry = boost::endian::little_uint32_at;
 constexpr size_t kEntriesPerIndexPage = kPageBytes / sizeof(IndexEntry);
 constexpr size_t kPagesPerWriteBackWrite = 4;  // On average, at most.
+// Reading this many unneeded pages takes less time than another read.
+constexpr uint32_t kMaxReadGapPageCount = 16;
 // The file shrinks once it is larger than this, and this many times what its segments need.
 constexpr uint64_t kMinShrunkBytes = 256 * kMiB;
 constexpr uint64_t kMinShrinkFactor = 4;
@@ -55,6 +57,32 @@ size_t read_tolerating_bad_sectors(File& file, uint64_t offset, std::span<char> 
       read_tolerating_bad_sectors(file, offset + done, buffer.subspan(done, kPageBytes));
   }
   return buffer.size();
+}
+
+struct PageRead {
+  uint32_t position = 0;  // In pages from the start of the file.
+  PageSpan output;
+};
+
+// Pages with nearby positions share one read. A page past the end of the file reads as zeros.
+void read_scattered_pages(File& file, std::vector<PageRead> reads) {
+  std::ranges::sort(reads, {}, &PageRead::position);
+  const auto is_gap = [](const PageRead& left, const PageRead& right) {
+    return right.position - left.position > kMaxReadGapPageCount;
+  };
+  for (auto first = reads.begin(); first != reads.end();) {
+    const auto last = std::min(std::adjacent_find(first, reads.end(), is_gap), reads.end() - 1);
+    const uint32_t first_position = first->position;
+    const uint64_t offset = uint64_t{first_position} * kPageBytes;
+    if (first == last) {
+      if (file.read_at(offset, first->output) != kPageBytes) std::ranges::fill(first->output, 0);
+      ++first;
+      continue;
+    }
+    std::vector<AlignedPage> pages(last->position - first_position + 1);
+    read_tolerating_bad_sectors(file, offset, get_bytes(pages));
+    for (; first <= last; ++first) copy_page(pages[first->position - first_position].bytes, first->output);
+  }
 }
 
 }  // namespace
@@ -128,11 +156,15 @@ size_t JournaledFile::read_at(uint64_t offset, std::span<char> buffer) {
     }
     const bool needs_database = journaled_pages.size() * kPageBytes < buffer.size();
     const size_t byte_count = needs_database ? database_->read_at(offset, buffer) : buffer.size();
+    std::vector<PageRead> reads;
+    reads.reserve(journaled_pages.size());
+    for (const auto& [done, location] : journaled_pages)
+      reads.push_back({location.position, buffer.subspan(done).first<kPageBytes>()});
+    read_scattered_pages(*journal_, std::move(reads));
     for (const auto& [done, location] : journaled_pages) {
       const PageSpan page = buffer.subspan(done).first<kPageBytes>();
-      if (journal_->read_at(uint64_t{location.position} * kPageBytes, page) != kPageBytes ||
-          !has_page(page, get_page_number(offset + done), location))
-        std::ranges::fill(page, 0);  // An earlier version would pass the caller's checks.
+      // An earlier version would pass the caller's checks.
+      if (!has_page(page, get_page_number(offset + done), location)) std::ranges::fill(page, 0);
     }
     if (journaled_pages.empty() || ended_count == ended_segment_count_) return byte_count;
   }

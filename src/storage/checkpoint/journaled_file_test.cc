@@ -197,6 +197,31 @@ TEST(JournaledFileTest, WriteReplacesAPageOfTheJournalForGood) {
   }
 }
 
+TEST(JournaledFileTest, RangeTakesOneReadForEachSegment) {
+  SimulatedFileSystem disk(1);
+  disk.create_directory(kDirectory);
+  JournaledFile file(disk, kDirectory, {});
+  // Checkpoint n writes the multiples of n.
+  for (const uint32_t stride : {1, 2, 3}) {
+    std::vector<PageNumber> numbers;
+    for (PageNumber number = stride; number <= kPageCount; number += stride) numbers.push_back(number);
+    const auto format_page = [&](PageNumber number, PageSpan page) { seal_page(page, {number, stride}); };
+    file.commit_segment({.checkpoint_number = stride, .metadata = {.layout_id = kInitialLayoutId}}, numbers,
+                        format_page, skip_pacing);
+    file.publish_segment();
+  }
+  PageNumber number = 100;
+  std::vector<AlignedPage> pages(256);
+  const uint64_t earlier_operation_count = disk.get_operation_count();
+  ASSERT_EQ(file.read_at(get_page_offset(number), get_bytes(pages)), get_bytes(pages).size());
+  EXPECT_EQ(disk.get_operation_count() - earlier_operation_count, 3);
+  for (const AlignedPage& page : pages) {
+    const PageTrailer trailer = verify_page(page.bytes).value();
+    EXPECT_EQ(trailer.checkpoint_number, number % 3 == 0 ? 3 : number % 2 == 0 ? 2 : 1);
+    EXPECT_EQ(trailer.number, number++);
+  }
+}
+
 TEST(JournaledFileTest, DelayedReadNeverGetsAnUnpublishedVersionFromAReusedPosition) {
   constexpr PageNumber kNumber = 2;
   const TemporaryDirectory directory;  // Its queue starts a read only in finish_reads.
