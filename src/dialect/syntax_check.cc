@@ -2,6 +2,7 @@
 
 #include "base/memory/memory_pool.h"
 #include "base/memory/memory_shares.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/translator.h"
 
 namespace quorate::sql {
@@ -29,6 +30,11 @@ void check_syntax(std::string_view text) {
       return;
     // ALTER is parsed as it is executed, and the translator sees only generated statements.
     if (parsed->verb.starts_with("ALTER")) return;
+    // So is the LIKE clause of a table.
+    if (parsed->verb == "CREATE TABLE" && has_token(text, [](const Token& token, const Token& next) {
+          return token.is_any({"(", ","}) && next.is("LIKE");
+        }))
+      return;
     if (!lease.try_grow(parsed->token_count * MemoryShares::kBytesPerToken))
       throw make_pool_exhausted_error();
     EmptySchema schema;

@@ -48,6 +48,13 @@ def test_names_lead_to_the_same_objects_as_in_postgres(postgres_database, start_
     for path in ["one", '"Two", public', "missing, public, one", '"$user", one', "missing", "DEFAULT"]:
         steps += [f"SET search_path TO {path}", *STATEMENTS]
     steps += ["CREATE TEMP TABLE b AS TABLE one.b", *STATEMENTS, "SET search_path = one", *STATEMENTS,
+              "SET search_path = public, pg_temp", *STATEMENTS, "SET search_path = one",
+              "CREATE TABLE public.tree (id INT PRIMARY KEY)",
+              "CREATE TABLE tree (id INT PRIMARY KEY, parent_id INT REFERENCES tree)",
+              "INSERT INTO tree VALUES (1, 1)", "ANALYZE tree", "ANALYZE b",
+              "CREATE TEMP TABLE tree (id INT PRIMARY KEY, parent_id INT REFERENCES tree)",
+              "CREATE TABLE copy_of_a (LIKE a INCLUDING ALL); TABLE copy_of_a",
+              "INSERT INTO tree VALUES (2, 2)", "SELECT 1 FROM a JOIN v ON ARRAY[a.b] && ARRAY['x', 'b']",
               "DROP TABLE b", "TRUNCATE b, a", "DROP VIEW v", "TABLE v", "TABLE public.v"]
     with (psycopg.connect(postgres_database, autocommit=True) as postgres,
           start_cluster("--layout", "1").nodes[0].connect() as quorate):
@@ -99,10 +106,40 @@ def test_ordinary_user_changes_only_its_temporary_tables(cluster, connection, ta
         assert user.execute("TABLE staged").fetchall() == [(5,)]
         for statement in [f"CREATE TEMP TABLE t AS TABLE {table}", f"CREATE TEMP VIEW v AS TABLE {table}",
                           f"DROP TABLE staged, {table}", "CREATE TABLE permanent AS TABLE staged",
-                          f"CREATE TEMP TABLE child (id INT REFERENCES {table})"]:
+                          f"CREATE TEMP TABLE child (id INT REFERENCES {table})",
+                          f"DROP TABLE staged, '{table}'", "CREATE TABLE 'permanent' AS TABLE staged",
+                          f"CREATE TEMP TABLE child (id INT REFERENCES '{table}')"]:
             with expect_sqlstate("42501"):
                 user.execute(statement)
     wait_until(lambda: count_temporary_tables(cluster.nodes[0]) == 0, "the temporary table to be dropped")
+
+
+def test_permanent_table_is_not_written_in_place_of_a_temporary_one(cluster, table):
+    with cluster.nodes[0].connect() as connection:
+        connection.execute(f"INSERT INTO {table} (id) VALUES (1); CREATE TEMP TABLE {table} (id INT)")
+        with expect_sqlstate("0A000"):
+            connection.execute(f"DO $$ BEGIN DELETE FROM {table}; END $$")
+        connection.execute(f"DO $$ BEGIN UPDATE public.{table} SET id = 2; END $$")
+        connection.execute(f"DELETE FROM '{table}'")
+        connection.execute(f"DROP TABLE IF EXISTS '{table}'")
+        assert connection.execute(f"SELECT id FROM {table}").fetchall() == [(2,)]
+
+
+def test_computed_sequence_name_is_refused_under_a_path(connection, unique_name):
+    connection.execute(f"""CREATE SCHEMA {unique_name}; CREATE SEQUENCE {unique_name}_s;
+                           CREATE SEQUENCE {unique_name}.{unique_name}_s""")
+    with expect_sqlstate("0A000"), connection.transaction():
+        connection.execute(f"SET LOCAL search_path = {unique_name}")
+        connection.execute(f"SELECT nextval('{unique_name}' || '_s')")
+
+
+def test_revoked_rows_are_not_readable_in_a_temporary_copy(cluster, table):
+    with cluster.nodes[0].connect() as admin:
+        admin.execute(f"CREATE USER {table} PASSWORD 'secret' ROLE read_only")
+        admin.execute(f"REVOKE SELECT ON {table} FROM {table}; CREATE TEMP TABLE staged AS TABLE {table}")
+        [(schema,)] = admin.execute("SELECT nspname FROM pg_namespace WHERE oid = pg_my_temp_schema()")
+        with cluster.nodes[0].connect(user=table, password="secret") as user, expect_sqlstate("42501"):
+            user.execute(f"TABLE {schema}.staged")
 
 
 def test_tables_of_a_crashed_node_are_dropped_after_its_restart(start_cluster):

@@ -50,3 +50,19 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
+
+
+@pytest.mark.parametrize("statements, expected", [
+    ("""CREATE FUNCTION {0}_sum() RETURNS BIGINT LANGUAGE sql AS 'SELECT sum(n) FROM {0}';
+        CREATE TEMP TABLE {0} AS SELECT 7 AS n; SELECT {0}_sum()""", 7),
+    ("""CREATE FUNCTION {0}_sum() RETURNS BIGINT LANGUAGE sql AS 'SELECT sum(n) FROM {0}';
+        UPDATE {0} SET n = {0}_sum(); SELECT max(n) FROM {0}""", 3),
+    ("SELECT name FROM {0} ORDER BY ROW(name, n)", "a"),
+])
+def test_functions_and_rows_answer_as_in_postgres(connection, unique_name, statements, expected):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""CREATE TABLE {unique_name} (n INT, name TEXT COLLATE "en-US-x-icu");
+                               INSERT INTO {unique_name} VALUES (1, 'B'), (1, 'a')""")
+        for statement in statements.format(unique_name).split(";"):
+            cursor = connection.execute(statement)
+        assert cursor.fetchone() == (expected,)

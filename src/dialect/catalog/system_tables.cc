@@ -66,7 +66,10 @@ bool CatalogContext::qualifies_public() const {
 std::vector<std::string> CatalogContext::list_search_schemas() const {
   if (settings.empty()) return {std::string(kPublicSchema)};
   std::vector<std::string> names = parse_search_path(*find_setting("search_path"), user);
-  if (const std::string* name = find_setting(kTemporarySchemaSetting)) names.insert(names.begin(), *name);
+  if (const std::string* name = find_setting(kTemporarySchemaSetting))
+    names.insert(
+        std::ranges::count(names, "pg_temp") != 0 ? std::ranges::find(names, "pg_temp") : names.begin(),
+        *name);
   std::erase_if(
       names, [&](const std::string& name) { return find_by_name(catalog.get_schemas(), name) == nullptr; });
   return names;

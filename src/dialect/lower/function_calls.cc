@@ -95,15 +95,31 @@ class Inliner {
   }
 
   // An expression without a subquery suits an index or a check, and may have an aggregate as an argument.
+  bool is_expression() const {
+    if (!body_.get_token(0).is("SELECT") || function_.returns_set || !is_plain_expression()) return false;
+    std::vector<size_t> use_counts(arguments_.size(), function_.is_strict ? 1 : 0);
+    format_body(
+        1,
+        [&](size_t index) {
+          ++use_counts[index];
+          return std::string();
+        },
+        true);
+    for (size_t index = 0; index < arguments_.size(); ++index) {
+      if (use_counts[index] != 1 && is_volatile(arguments_[index])) return false;
+    }
+    return true;
+  }
+
+  bool has_volatile_argument() const {
+    return std::ranges::any_of(arguments_,
+                               [&](const std::string& argument) { return is_volatile(argument); });
+  }
+
   std::string format_value() const {
-    const bool is_expression = body_.get_token(0).is("SELECT") && !function_.returns_set &&
-                               is_plain_expression() &&
-                               std::ranges::all_of(arguments_, [&](const std::string& argument) {
-                                 return find_volatility(argument, schema_) == Volatility::kNone;
-                               });
     if (function_.returns_set)
       return fmt::format(R"("?named"(unnest(ARRAY{}), {}))", format_rows(name_), quote_literal(name_));
-    if (!is_expression) return format_rows(name_);
+    if (!is_expression()) return format_rows(name_);
     const auto get_argument = [&](size_t index) { return arguments_[index]; };
     const std::string value = format_cast(format_body(1, get_argument, true), function_.result_sql);
     return fmt::format(R"("?named"({}, {}))",
@@ -114,6 +130,10 @@ class Inliner {
   }
 
  private:
+  bool is_volatile(std::string_view text) const {
+    return find_volatility(text, schema_) != Volatility::kNone;
+  }
+
   static std::string read_stored_name(std::string_view text) {
     TokenCursor cursor(text);
     return read_object_name(cursor);
@@ -194,6 +214,25 @@ class Inliner {
   std::vector<std::string> arguments_;
 };
 
+bool has_part(const Expression& expression, bool (*predicate)(const Expression&)) {
+  const auto matches = [&](const Expression& part) { return has_part(part, predicate); };
+  return predicate(expression) || std::ranges::any_of(expression.operands, matches) ||
+         std::ranges::any_of(expression.clauses, matches);
+}
+
+// Whether `expression` has a window call, or an aggregate without a column. In a subquery, either would read
+// the rows of that subquery.
+bool needs_own_query(const Expression& expression, const TokenCursor& cursor) {
+  const auto is_column = [](const Expression& part) { return part.kind == ExpressionKind::kColumn; };
+  return expression.window != nullptr ||
+         (expression.kind == ExpressionKind::kFunction &&
+          has_signature_trait(to_lower(unquote_token(cursor.get_token(expression.token_index))),
+                              kAggregate) &&
+          !has_part(expression, is_column)) ||
+         std::ranges::any_of(expression.operands,
+                             [&](const Expression& operand) { return needs_own_query(operand, cursor); });
+}
+
 // A cast would accept more than a call does.
 bool accepts_arguments(const SqlFunction& function, std::span<const Expression> arguments) {
   for (size_t index = 0; index < arguments.size(); ++index) {
@@ -229,7 +268,7 @@ bool accepts_arguments(const SqlFunction& function, std::span<const Expression> 
 
 }  // namespace
 
-void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor,
+void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor, bool may_repeat,
                          std::vector<RelationAccess>& accesses) {
   const bool has_schema =
       cursor.get_token(call.token_index - 1).is(".") && call.range.begin < call.token_index;
@@ -252,15 +291,27 @@ void lower_function_call(const Expression& call, Schema& schema, const TokenCurs
       call.is_distinct || !call.clauses.empty() || !call.ordering_terms.empty())
     return;
   // Otherwise a name that the query lacks could bind to a column of the caller.
-  check_function_query(*entry, schema);
+  const Volatility volatility = check_function_query(*entry, schema);
   accesses.push_back({entry->name, kExecute});
   if (call.is_table_function) lower_table_call(call, inliner, name.name, cursor);
   if (inliner.get_function().result_columns.size() > 1)
     cursor.throw_unsupported(call.token_index, "a function of several columns outside FROM");
+  if (!inliner.is_expression()) {
+    if (needs_own_query(call, cursor))
+      cursor.throw_unsupported(
+          call.token_index,
+          "a window function, or an aggregate without a column, as an argument of this function",
+          "Compute the argument in a subquery in FROM.");
+    // SQLite evaluates an uncorrelated subquery once for all rows.
+    if (may_repeat && (volatility != Volatility::kNone || inliner.has_volatile_argument()))
+      cursor.throw_unsupported(
+          call.token_index, "calling this function for each row, with a volatile query or argument,",
+          "Make its body one expression without an alias, which uses a volatile argument once.");
+  }
   restart_translation(cursor, {{call.range, inliner.format_value()}});
 }
 
-void check_function_query(const CatalogEntry& entry, Schema& schema) {
+Volatility check_function_query(const CatalogEntry& entry, Schema& schema) {
   const absl::Cleanup end_call = [] { --call_depth; };
   if (++call_depth > kMaxCallDepth) {
     throw SqlException(sqlstate::kFeatureNotSupported,
@@ -271,7 +322,7 @@ void check_function_query(const CatalogEntry& entry, Schema& schema) {
   inliner.bind_arguments(std::vector<std::string>(inliner.get_function().parameters.size(), "NULL"));
   const std::string text = "SELECT * FROM " + inliner.format_rows("result");
   try {
-    translate_statement(text, parse_statement(text), schema, {});
+    return find_volatility(translate_statement(text, parse_statement(text), schema, {}).text, schema);
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
     error.position = 0;

@@ -138,6 +138,12 @@ void check_collation_unused(const Expression& call, const std::string& name, con
                              R"(Add COLLATE "default".)");
 }
 
+// Whether `scope` or an enclosing one has a table other than a trigger's NEW and OLD.
+bool iterates_over_rows(const Scope& scope) {
+  return !std::ranges::all_of(scope.sources, &Source::needs_qualifier) ||
+         (scope.parent != nullptr && iterates_over_rows(*scope.parent));
+}
+
 // Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
 bool accepts_scale_argument(const Expression& call, const Signature& signature) {
   return (signature.sql == "quorate_numeric_sum" || signature.sql == "quorate_numeric_avg") &&
@@ -164,7 +170,7 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   for (Expression& argument : call.operands) resolve_expression(argument, scope);
   if (call.kind == ExpressionKind::kFunction &&
       (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty()))
-    lower_function_call(call, context_.schema, cursor_, context_.accesses);
+    lower_function_call(call, context_.schema, cursor_, iterates_over_rows(scope), context_.accesses);
   resolve_aggregate_ordering(call, scope);
   if (name == "grouping" &&
       (scope.block == nullptr || !scope.progress.is_after_grouping() || scope.block->terms.empty()))

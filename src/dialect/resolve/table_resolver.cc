@@ -284,6 +284,8 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
       cursor_.throw_unsupported(query_begin, "CREATE TABLE AS with a computed CHAR(n) value", kHint);
     const std::string& name = names.emplace_back(quote_identifier(column.name));
     definitions.push_back(fmt::format("{} {}", name, format_written_type(context_.schema, type)));
+    if (const LocaleCode code = get_locale_code(column.type.collation); code != 0)
+      definitions.back() += " COLLATE " + quote_identifier(format_collation_name(code));
     Expression& value = make_placeholder(column.type, name);
     coercer_.assign_to(value, type);
     values.push_back(rewriter_.render_range(value.range));

@@ -7,6 +7,11 @@ namespace {
 
 using enum NameRole;
 
+// As in SQLite, a string may name a relation.
+bool can_name_relation(const Token& token) {
+  return token.is_identifier() || token.kind == TokenKind::kString;
+}
+
 class PositionFinder {
  public:
   explicit PositionFinder(const TokenCursor& cursor) : cursor_(cursor) {}
@@ -25,7 +30,7 @@ class PositionFinder {
   }
 
  private:
-  // The statement, or a part in parentheses.
+  // The statement, or a part in parentheses or brackets.
   struct Level {
     bool is_query = false;  // FROM starts a list of tables, unlike in EXTRACT.
     bool is_in_from = false;
@@ -40,7 +45,9 @@ class PositionFinder {
 
   // The first role of a token stands. `part_count` is 2 for table.column. Returns the index behind the name.
   uint32_t add_name(uint32_t index, NameRole role, uint32_t part_count = 1) {
-    if (!get_token(index).is_identifier()) return index;
+    const Token& token = get_token(index);
+    if (role == kRelation || role == kCreated ? !can_name_relation(token) : !token.is_identifier())
+      return index;
     uint32_t end = index + 1;
     while (get_token(end).is(".")) end += 2;
     positions_.try_emplace(index, index, role, end - index > 2 * part_count);
@@ -48,7 +55,7 @@ class PositionFinder {
   }
 
   uint32_t skip_keywords(uint32_t index, std::initializer_list<std::string_view> keywords) const {
-    while (get_token(index).is_any(keywords) && get_token(index + 1).is_identifier()) ++index;
+    while (get_token(index).is_any(keywords) && can_name_relation(get_token(index + 1))) ++index;
     return index;
   }
 
@@ -111,7 +118,7 @@ class PositionFinder {
     const Token& token = get_token(index);
     if (token.is_any({"LATERAL", "ONLY"})) return false;
     const uint32_t end = index + (get_token(index + 1).is(".") ? 3 : 1);
-    if (token.is_identifier() && !token.is_any({"SELECT", "WITH", "VALUES", "TABLE", "ROWS"}) &&
+    if (can_name_relation(token) && !token.is_any({"SELECT", "WITH", "VALUES", "TABLE", "ROWS"}) &&
         !get_token(end).is("(") && !is_common_table(index))
       add_name(index, kRelation);
     return true;
@@ -122,8 +129,9 @@ class PositionFinder {
     const Token& previous = get_token(index - 1);
     const bool is_source = expects_source_;
     if (is_source && !token.is("(") && find_source(index)) expects_source_ = false;
-    if (token.is("(")) return levels_.push_back({.is_in_from = is_source, .is_cast = previous.is("CAST")});
-    if (token.is(")") && levels_.size() > 1) {
+    if (token.is_any({"(", "["}))
+      return levels_.push_back({.is_in_from = is_source, .is_cast = previous.is("CAST")});
+    if (token.is_any({")", "]"}) && levels_.size() > 1) {
       levels_.pop_back();
       // A list of columns precedes AS.
       if (!levels_.back().pending_common_table.empty() && !get_token(index + 1).is("AS"))

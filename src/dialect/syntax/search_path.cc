@@ -22,8 +22,7 @@ std::vector<std::string> parse_search_path(std::string_view text, std::string_vi
     if (cursor.accept_any({",", R"("")"})) continue;
     const std::string name = cursor.read_name();
     if (!cursor.is_at_end()) cursor.expect_token(",");
-    if (name != "pg_catalog" && name != "pg_temp")
-      schemas.push_back(name == "$user" ? std::string(user) : name);
+    if (name != "pg_catalog") schemas.push_back(name == "$user" ? std::string(user) : name);
   }
   return schemas;
 }

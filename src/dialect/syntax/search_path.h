@@ -15,7 +15,7 @@ inline bool is_temporary_name(std::string_view schema_or_stored_name) {
   return schema_or_stored_name.starts_with(kTemporarySchemaPrefix);
 }
 
-// Returns the schemas in the value of the setting search_path, without pg_catalog and pg_temp. Throws
+// Returns the schemas in the value of the setting search_path, without pg_catalog. Throws
 // SqlException for a malformed one.
 std::vector<std::string> parse_search_path(std::string_view text, std::string_view user);
 

@@ -6,7 +6,9 @@ CREATE FUNCTION spent(id BIGINT) RETURNS BIGINT STABLE STRICT LANGUAGE sql AS 'S
 CREATE FUNCTION costs(minimum INT) RETURNS TABLE (id BIGINT, dollars NUMERIC) LANGUAGE sql AS $$ SELECT id, cents / 100.0 FROM expenses WHERE cents >= minimum ORDER BY id $$; SELECT * FROM costs(500); SELECT u.id, c.dollars FROM users u JOIN costs(u.id::int * 300) c ON c.id = u.id; SELECT count(costs.id) FROM users, LATERAL costs(id::int);
 CREATE FUNCTION first_email(low TEXT) RETURNS TEXT LANGUAGE sql AS 'SELECT email FROM users WHERE email > low ORDER BY id DESC'; SELECT first_email(''), first_email('zzz'); SELECT * FROM first_email('zzz');
 CREATE FUNCTION shadowed(id INT) RETURNS BIGINT LANGUAGE sql AS 'SELECT count(*) FROM users WHERE id = id'; SELECT shadowed(1);
-CREATE FUNCTION twice(x FLOAT8) RETURNS BOOLEAN LANGUAGE sql AS 'SELECT x = x'; SELECT twice(random()) FROM users;
+CREATE FUNCTION twice(x FLOAT8) RETURNS BOOLEAN LANGUAGE sql AS 'SELECT x = x'; SELECT twice(random());
+CREATE FUNCTION halve(x FLOAT8) RETURNS FLOAT8 LANGUAGE sql AS 'SELECT x / 2'; SELECT count(DISTINCT halve(random())) FROM generate_series(1, 5);
+CREATE FUNCTION find_email(key BIGINT) RETURNS TEXT LANGUAGE sql AS 'SELECT email FROM users WHERE id = key'; SELECT find_email(min(id)) FROM users;
 CREATE FUNCTION evens(n INT) RETURNS SETOF INT LANGUAGE sql AS 'SELECT 2 * i FROM generate_series(1, n) i'; SELECT evens(3); SELECT * FROM evens(2);
 CREATE SCHEMA a; CREATE FUNCTION a.people() RETURNS SETOF users LANGUAGE sql AS 'SELECT * FROM users'; SELECT id, email FROM a.people();
 CREATE FUNCTION year_of(year DATE) RETURNS INT LANGUAGE sql AS 'SELECT extract(year FROM year)'; SELECT year_of('2026-04-01');
@@ -17,4 +19,9 @@ CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LAN
 CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LANGUAGE sql IMMUTABLE AS $$ SELECT round(net * (1 + rate), 2) $$; CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LANGUAGE sql IMMUTABLE AS $$ SELECT round(net * (1 + rate), 2) $$;
 CREATE FUNCTION f() RETURNS INT LANGUAGE sql AS 'SELECT missing FROM users';
 -- expect: answer or refusal
+CREATE FUNCTION twice(x FLOAT8) RETURNS BOOLEAN LANGUAGE sql AS 'SELECT x = x'; SELECT twice(random()) FROM users;
+CREATE FUNCTION find_email(key BIGINT) RETURNS TEXT LANGUAGE sql AS 'SELECT email FROM users WHERE id = key'; SELECT find_email(count(*)) FROM users;
+CREATE FUNCTION find_email(key BIGINT) RETURNS TEXT LANGUAGE sql AS 'SELECT email FROM users WHERE id = key'; SELECT id, find_email(row_number() OVER (ORDER BY id)) FROM users;
+CREATE FUNCTION make_key() RETURNS UUID LANGUAGE sql AS 'SELECT gen_random_uuid() AS key'; SELECT count(DISTINCT make_key()) FROM users;
+CREATE FUNCTION square(x FLOAT8) RETURNS FLOAT8 LANGUAGE sql AS 'SELECT x * x'; SELECT count(DISTINCT square(random())) FROM users;
 CREATE FUNCTION f(n INT) RETURNS INT LANGUAGE sql AS 'SELECT 1'; CREATE OR REPLACE FUNCTION f(n INT) RETURNS INT LANGUAGE sql AS 'SELECT CASE WHEN n < 1 THEN 1 ELSE n * f(n - 1) END'; SELECT f(3);
