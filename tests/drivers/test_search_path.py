@@ -24,6 +24,7 @@ STATEMENTS = [
     "INSERT INTO a (id) SELECT id FROM b ON CONFLICT (id) DO UPDATE SET id = a.id, b = a.b RETURNING b",
     "UPDATE b SET id = a.id, a = '2026-02-02' FROM a, v WHERE a.id = b.id RETURNING b.id",
     "WITH a AS (DELETE FROM b USING a WHERE a.id = b.id RETURNING b.id) INSERT INTO b TABLE a RETURNING id",
+    "DELETE FROM b USING (a JOIN v USING (b)) WHERE a.id = b.id; INSERT INTO b (id) SELECT id FROM a",
     "SELECT nextval('s'), pg_get_serial_sequence('b', 'id'), 'public.b'::regclass::text, current_schema",
     "SELECT enum_first(NULL::mood)::text, enum_last(CAST(NULL AS mood))::text",
     "SELECT relname::text FROM pg_class WHERE relname IN ('a', 'b') AND pg_table_is_visible(oid) ORDER BY 1",

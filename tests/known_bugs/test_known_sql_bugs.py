@@ -57,6 +57,10 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
         CREATE TEMP TABLE {0} AS SELECT 7 AS n; SELECT {0}_sum()""", 7),
     ("""CREATE FUNCTION {0}_sum() RETURNS BIGINT LANGUAGE sql AS 'SELECT sum(n) FROM {0}';
         UPDATE {0} SET n = {0}_sum(); SELECT max(n) FROM {0}""", 3),
+    ("""CREATE FUNCTION {0}_draw() RETURNS FLOAT8 LANGUAGE sql AS 'SELECT random() AS x';
+        SELECT count(DISTINCT x) FROM (SELECT {0}_draw() AS x, generate_series(1, 2)) q""", 2),
+    ("""CREATE FUNCTION {0}_draw(n INT) RETURNS SETOF FLOAT8 LANGUAGE sql AS 'SELECT random()';
+        SELECT count(DISTINCT x) FROM {0}, {0}_draw(n) x""", 2),
     ("SELECT name FROM {0} ORDER BY ROW(name, n)", "a"),
 ])
 def test_functions_and_rows_answer_as_in_postgres(connection, unique_name, statements, expected):

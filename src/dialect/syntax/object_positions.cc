@@ -34,6 +34,7 @@ class PositionFinder {
   struct Level {
     bool is_query = false;  // FROM starts a list of tables, unlike in EXTRACT.
     bool is_in_from = false;
+    bool has_join = false;  // USING then takes columns, unlike that of DELETE and MERGE.
     bool is_in_with = false;
     bool is_recursive = false;
     bool is_cast = false;
@@ -171,7 +172,8 @@ class PositionFinder {
       add_name(skip_keywords(index + 1, {"ONLY"}), kRelation);
     } else if (token.is("JOIN") ||
                (level.is_query && ((token.is("FROM") && !previous.is_any({"DISTINCT", "ROWS"})) ||
-                                   (token.is("USING") && !get_token(index + 1).is("("))))) {
+                                   (token.is("USING") && !level.has_join)))) {
+      level.has_join |= token.is("JOIN");
       expects_source_ = level.is_in_from = true;
     } else if (token.is(",")) {
       expects_source_ = level.is_in_from;
