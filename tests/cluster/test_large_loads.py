@@ -236,6 +236,52 @@ def test_block_reloads_a_table_and_loads_its_child(cluster, node):
         (ROW_COUNT + 1, 1)]
 
 
+@pytest.mark.parametrize("restart, first_id", [
+    ("TRUNCATE parts RESTART IDENTITY", 1),
+    ("ALTER SEQUENCE parts_id_seq RESTART WITH 900000", 900_000),
+    ("SAVEPOINT undone; TRUNCATE parts RESTART IDENTITY; ROLLBACK TO undone", 101)])
+def test_load_draws_from_the_sequence_that_its_block_has_restarted(cluster, node, restart, first_id):
+    with node.connect() as connection:
+        connection.execute("CREATE TABLE parts (id SERIAL PRIMARY KEY, filler TEXT)")
+        connection.execute("INSERT INTO parts (filler) SELECT '' FROM generate_series(1, 100)")
+        connection.execute("DELETE FROM parts")
+        with connection.transaction():
+            connection.execute(restart)
+            copy_rows(connection, "parts (filler)", [(FILLER,)] * ROW_COUNT)
+        last_id = first_id + ROW_COUNT - 1
+        assert cluster.query_replicas("SELECT min(id), max(id) FROM parts") == [(first_id, last_id)]
+        assert connection.execute("INSERT INTO parts DEFAULT VALUES RETURNING id").fetchone()[0] > last_id
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TYPE part_state RENAME VALUE 'new' TO 'unused'", "TRUNCATE parts RESTART IDENTITY"])
+def test_change_of_an_enum_or_a_sequence_waits_for_a_load(cluster, node, change):
+    node.query("CREATE TYPE part_state AS ENUM ('new');"
+               "CREATE TABLE parts (id SERIAL, state part_state, filler TEXT)")
+    with node.connect(autocommit=False) as loader, ThreadPoolExecutor() as executor:
+        copy_rows(loader, "parts (state, filler)", [("new", FILLER)] * ROW_COUNT)
+        write = executor.submit(node.query, change)
+        assert is_waiting(write)
+        loader.commit()
+        write.result()
+    expected_labels = [("unused",)] if change.startswith("ALTER") else []
+    assert cluster.query_replicas("SELECT DISTINCT state::text FROM parts") == expected_labels
+    node.query("DROP TABLE parts")  # The SQLite of check_files lacks the enum's functions.
+
+
+@pytest.mark.parametrize("preparation, query, expected_value", [
+    ("ALTER SEQUENCE parts_id_seq INCREMENT BY 10 RESTART WITH 10", "SELECT max(id) FROM parts", 250_000),
+    ("INSERT INTO orders VALUES (5)", "SELECT count(*) FROM parts JOIN orders ON id = part_id", 1)])
+def test_load_sees_the_sequence_options_and_deferred_keys_of_its_block(
+        cluster, node, preparation, query, expected_value):
+    node.query("CREATE TABLE parts (id SERIAL PRIMARY KEY, filler TEXT);"
+               "CREATE TABLE orders (part_id INTEGER REFERENCES parts DEFERRABLE INITIALLY DEFERRED)")
+    with node.connect(autocommit=False) as connection:
+        connection.execute(preparation)
+        copy_rows(connection, "parts (filler)", [(FILLER,)] * 25_000)  # Over half a command.
+    assert cluster.query_replicas(query) == [(expected_value,)]
+
+
 def test_rollback_undoes_a_load(cluster, node):
     with node.connect(autocommit=False) as connection:
         copy_rows(connection, "items", make_items(range(ROW_COUNT)))

@@ -44,10 +44,10 @@ class LoadLocks {
   void check_change(const std::string& table, TableLockMode mode);
   // For a change that `table` of some load excludes.
   [[noreturn]] void throw_conflict(const std::string& table, bool holds_load = false) const;
-
- private:
+  // The loads that any statement of the transaction publishes.
   std::vector<LoadId> list_published_ids() const;
 
+ private:
   Connection& connection_;
   std::optional<std::vector<Load>> loads_;
   bool is_enforced_ = false;

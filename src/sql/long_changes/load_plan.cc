@@ -5,6 +5,7 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/long_changes/load_store.h"
+#include "sql/writes/constraint_timing.h"
 
 namespace quorate::sql {
 namespace {
@@ -62,6 +63,10 @@ std::string find_obstacle(TransactionContext& context, LoadDefinition& definitio
         std::ranges::any_of(context.schema.list_table_objects(table), calls_job_or_sequence_function))
       return fmt::format("the table \"{}\" has a trigger or a default that calls setval or changes jobs",
                          table);
+    // SQLite counts violations, and a step cannot lower the count of the client's block.
+    if (mode == kFork && has_deferred_violation(context) &&
+        !context.schema.list_referring_tables(table).empty())
+      return "its transaction has rows that violate a deferred foreign key";
     const auto written = std::ranges::find_if(context.block_written_tables, [&](const auto& entry) {
       return equals_ignoring_case(entry.first, table);
     });
@@ -78,17 +83,69 @@ std::string find_obstacle(TransactionContext& context, LoadDefinition& definitio
   return "";
 }
 
+// The first counters of the sequences from which the load may draw values for the rows of `lock.table`.
+std::vector<std::string> list_drawn_counters(SchemaCache& schema, const TableLock& lock) {
+  std::vector<std::string> counters;
+  const Table* table = schema.find_table(lock.table);
+  if (lock.mode != kFork || table == nullptr) return counters;
+  for (const TableColumn& column : table->columns) {
+    if (const auto sequence = find_column_sequence(table->name, column.name, column.default_expression))
+      counters.push_back(sequence->counter);
+  }
+  for (const SchemaObject& object : schema.list_table_objects(lock.table)) {
+    for (const std::string& name : list_drawn_sequences(object.sql)) {
+      if (const auto sequence = find_sequence(schema, name)) counters.push_back(sequence->counter);
+    }
+  }
+  return counters;
+}
+
+std::vector<RestartedSequence> list_restarted_sequences(TransactionContext& context,
+                                                        std::span<const TableLock> locks) {
+  std::vector<RestartedSequence> sequences;
+  for (const TableLock& lock : locks) {
+    for (const std::string& first_counter : list_drawn_counters(context.schema, lock)) {
+      const SequenceState& state = context.schema.get_sequence_state(first_counter);
+      if (std::ranges::count(context.sequences.restart_counters, state.counter) != 0)
+        sequences.push_back({first_counter, state.counter, state.offset});
+    }
+  }
+  return sequences;
+}
+
+// A row stores an enum value as its label.
+void add_enum_labels(Hasher& hasher, SchemaCache& schema, const Table& table) {
+  for (const TableColumn& column : table.columns) {
+    if (const EnumType* type = schema.find_enum(column.type.type)) {
+      for (const auto& [label, position] : type->positions) hasher.add_values(label, position);
+    }
+  }
+}
+
 void add_definitions(Hasher& hasher, SchemaCache& schema, const TableLock& lock) {
   for (const SchemaObject& object : schema.list_table_objects(lock.table))
     hasher.add_values(object.name, object.sql);
-  if (lock.mode == kFork) hasher.add_values(schema.list_referring_tables(lock.table));
+  const Table* table = schema.find_table(lock.table);
+  if (lock.mode != kFork || table == nullptr) return;
+  hasher.add_values(schema.list_referring_tables(lock.table));
+  add_enum_labels(hasher, schema, *table);
+  for (const std::string& counter : list_drawn_counters(schema, lock)) {
+    const SequenceOptions& options = schema.get_counter_options(counter);
+    hasher.add_values(counter, options.increment, options.get_minimum(), options.get_maximum(),
+                      options.is_cyclic);
+  }
 }
 
-// Also covers the root pages, which a rebuild changes.
-Digest hash_table_storage(TransactionContext& context, const TableLock& lock) {
+// Also covers the root pages, which a rebuild changes, and the positions of the sequences. Only the
+// transaction that publishes `id` may restart those, since the load has drawn from its states.
+Digest hash_table_storage(TransactionContext& context, LoadId id, const TableLock& lock) {
   Hasher hasher;
   add_definitions(hasher, context.schema, lock);
   for (const auto& [name, root] : list_trees(context, lock.table)) hasher.add_values(root);
+  if (std::ranges::count(context.rows.get_load_locks().list_published_ids(), id) == 0) {
+    for (const std::string& counter : list_drawn_counters(context.schema, lock))
+      hasher.add_values(context.schema.get_sequence_state(counter).counter);
+  }
   return hasher.take_digest();
 }
 
@@ -98,6 +155,7 @@ LoadPlan plan_load(TransactionContext& context, const std::string& table, const 
   LoadPlan plan{.definition = {to_lower(table), list_locks(context.schema, table, insert.get_prepared())},
                 .columns = insert.get_translation().columns};
   plan.definition.schema_digest = hash_locked_definitions(context, plan.definition.locks);
+  plan.definition.restarted_sequences = list_restarted_sequences(context, plan.definition.locks);
   plan.obstacle = find_obstacle(context, plan.definition);
   plan.has_deferred_key = std::ranges::any_of(plan.definition.locks, [&](const TableLock& lock) {
     return lock.mode == kFork && context.schema.get_traits(lock.table).has_deferred_key;
@@ -116,18 +174,24 @@ Digest hash_locked_definitions(TransactionContext& context, std::span<const Tabl
 void guard_locked_definitions(TransactionContext& context, std::string_view verb,
                               absl::FunctionRef<void()> change_schema) {
   LoadLocks& locks = context.rows.get_load_locks();
-  std::vector<std::pair<TableLock, Digest>> digests;
+  struct LockDigest {
+    LoadId id = 0;
+    TableLock lock;
+    Digest digest{};
+  };
+  std::vector<LockDigest> digests;
   if (locks.is_enforced()) {
     for (const LoadLocks::Load& load : locks.list_loads()) {
       for (const TableLock& lock : load.definition.locks)
-        digests.emplace_back(lock, hash_table_storage(context, lock));
+        digests.push_back({load.id, lock, hash_table_storage(context, load.id, lock)});
     }
   }
   // It writes the pages of indexes, and changes neither a row nor a definition.
-  if (!digests.empty() && verb.starts_with("REINDEX")) locks.throw_conflict(digests.front().first.table);
+  if (!digests.empty() && verb.starts_with("REINDEX")) locks.throw_conflict(digests.front().lock.table);
   change_schema();
-  for (const auto& [lock, digest] : digests) {
-    if (hash_table_storage(context, lock) != digest) locks.throw_conflict(lock.table);
+  if (!digests.empty()) context.schema.clear();
+  for (const auto& [id, lock, digest] : digests) {
+    if (hash_table_storage(context, id, lock) != digest) locks.throw_conflict(lock.table);
   }
 }
 

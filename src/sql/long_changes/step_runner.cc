@@ -61,7 +61,8 @@ class StepRunner {
     const LoadDefinition& definition = step.definition;
     if (hash_locked_definitions(context_, definition.locks) != definition.schema_digest) {
       throw SqlException(sqlstate::kFeatureNotSupported,
-                         "its transaction, or a concurrent one, has created or altered a table that it uses");
+                         "its transaction, or a concurrent one, has created or altered a table, an enum or a "
+                         "sequence that it uses");
     }
     check_accesses(context_, plan_.compile(context_).get_translation().accesses);
     check_other_loads(step);
@@ -194,6 +195,8 @@ class StepRunner {
                                absl::FunctionRef<void(const std::string&, LoadState&)> run) {
     context_.check_may_write("COPY FROM", Role::kReadWrite);
     const std::string table = get_definition(id).table;
+    for (const auto& [first_counter, counter, offset] : get_definition(id).restarted_sequences)
+      context_.sequences.replayed[first_counter] = {counter, offset};
     LoadStore store(context_, id);
     LoadState state = store.read_state();
     if (step_number < state.step_count) return make_result(state.progress);

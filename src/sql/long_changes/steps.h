@@ -27,11 +27,19 @@ struct TableLock {
   bool operator==(const TableLock&) const = default;
 };
 
+// A sequence that the client's block has restarted, and restarts again at its commit. See SequenceState.
+struct RestartedSequence {
+  std::string first_counter;
+  std::string counter;
+  int64_t offset = 0;
+};
+
 struct LoadDefinition {
   std::string table;  // In lower case.
   std::vector<TableLock> locks;
-  Digest schema_digest{};     // Of the locked tables' definitions.
+  Digest schema_digest{};     // Of the locked tables' definitions, with their enums and sequence options.
   bool starts_empty = false;  // The client's block has emptied `table`, and does so again at its commit.
+  std::vector<RestartedSequence> restarted_sequences;
 };
 
 struct LoadPlan {

@@ -47,7 +47,9 @@ void check_options(const SequenceOptions& options) {
 
 void set_offset(TransactionContext& context, const CatalogEntry& sequence, int64_t offset) {
   context.sequences.replayed.erase(sequence.source);
-  write_sequence_states(context, {{sequence.source, {context.schema.make_sequence_name(), offset}}});
+  const std::string counter = context.schema.make_sequence_name();
+  context.sequences.restart_counters.push_back(counter);
+  write_sequence_states(context, {{sequence.source, {counter, offset}}});
 }
 
 // `cursor` is behind OWNED BY.

@@ -10,14 +10,6 @@
 namespace quorate::sql {
 namespace {
 
-bool has_deferred_violation(TransactionContext& context) {
-  int has_violation = 0;
-  int unused = 0;
-  sqlite3_db_status(context.connection.get_handle(), SQLITE_DBSTATUS_DEFERRED_FKS, &has_violation, &unused,
-                    0);
-  return has_violation != 0;
-}
-
 std::vector<KeyReference> list_deferrable_keys(TransactionContext& context, bool is_deferred) {
   std::vector<KeyReference> keys;
   for (const SchemaObject& object : context.schema.list_objects()) {
@@ -33,6 +25,14 @@ std::vector<KeyReference> list_deferrable_keys(TransactionContext& context, bool
 }
 
 }  // namespace
+
+bool has_deferred_violation(TransactionContext& context) {
+  int has_violation = 0;
+  int unused = 0;
+  sqlite3_db_status(context.connection.get_handle(), SQLITE_DBSTATUS_DEFERRED_FKS, &has_violation, &unused,
+                    0);
+  return has_violation != 0;
+}
 
 void set_constraint_timing(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"SET", "CONSTRAINTS"});

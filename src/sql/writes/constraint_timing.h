@@ -10,6 +10,9 @@ namespace quorate::sql {
 // `cursor` is at the statement's first token.
 void set_constraint_timing(TransactionContext& context, TokenCursor& cursor);
 
+// Whether the transaction has violated a deferred foreign key, and not yet repaired that.
+bool has_deferred_violation(TransactionContext& context);
+
 // Throws 23503 if a row violates a key that `context.constraint_timing` makes immediate.
 void check_immediate_keys(TransactionContext& context);
 
