@@ -41,6 +41,8 @@ inline constexpr char kSetColumnSeparator = '#';
 
 // MERGE becomes one write for each action, after WITH queries that choose the action of each row.
 [[noreturn]] void lower_merge(const Write& write, const Source& target, const TokenCursor& cursor);
+// Hides the columns that lower_merge has added to the source's, if `table_name` is one of those WITH queries.
+void hide_merge_columns(std::string_view table_name, ResolvedColumns& columns);
 
 // The names of the columns that identify a row of `target`. Throws 0A000, which names `feature`, if there are
 // none.

@@ -2,10 +2,31 @@
 
 #include "base/sqlstate.h"
 #include "dialect/lower/lowerings.h"
+#include "dialect/signatures/overloads.h"
 #include "dialect/syntax/lowering.h"
 
 namespace quorate::sql {
 namespace {
+
+constexpr std::string_view kChoicePrefix = "quorate_choice_";
+constexpr std::string_view kKeyPrefix = "quorate_key_";
+
+// The values of an INSERT become a select list, which would allow these calls.
+void check_inserted_value(const Expression& value, const TokenCursor& cursor) {
+  if (value.window != nullptr)
+    cursor.throw_error(value.token_index, sqlstate::kWindowingError,
+                       "window functions are not allowed in VALUES");
+  if (value.kind == ExpressionKind::kFunction) {
+    const std::string name = to_lower(unquote_token(cursor.get_token(value.token_index)));
+    const bool is_sqlite_scalar = (name == "min" || name == "max") && value.operands.size() > 1;
+    if (has_signature_trait(name, kAggregate) && !is_sqlite_scalar)
+      cursor.throw_error(value.token_index, sqlstate::kGroupingError,
+                         "aggregate functions are not allowed in VALUES");
+    if (has_signature_trait(name, kReturnsRows))
+      cursor.throw_unsupported(value.token_index, "a set-returning function in the VALUES of MERGE");
+  }
+  for (const Expression& operand : value.operands) check_inserted_value(operand, cursor);
+}
 
 // For each kind of match, one WITH query has the source's columns, the target's key and the number of the
 // clause that applies. All of them run before the first write.
@@ -26,7 +47,7 @@ class MergeLowering {
     }
     for (const std::string& key : list_row_keys(target, "MERGE")) {
       keys_.push_back(quote_identifier(target.name) + "." + quote_identifier(key));
-      key_names_.push_back(fmt::format("quorate_key_{}", keys_.size()));
+      key_names_.push_back(fmt::format("{}{}", kKeyPrefix, keys_.size()));
     }
   }
 
@@ -60,7 +81,7 @@ class MergeLowering {
 
  private:
   static std::string format_choice_name(MergeMatch match) {
-    return fmt::format("quorate_choice_{}", static_cast<int>(match));
+    return fmt::format("{}{}", kChoicePrefix, static_cast<int>(match));
   }
 
   void add_choice(MergeMatch match) {
@@ -126,6 +147,7 @@ class MergeLowering {
     std::vector<std::string_view> values;
     for (size_t index = 0; index < names.size(); ++index) {
       if (clause.values[index].kind == ExpressionKind::kDefault) continue;
+      check_inserted_value(clause.values[index], cursor_);
       columns.push_back(names[index]);
       values.push_back(cursor_.get_text(clause.values[index].range));
     }
@@ -177,6 +199,14 @@ class MergeLowering {
 };
 
 }  // namespace
+
+void hide_merge_columns(std::string_view table_name, ResolvedColumns& columns) {
+  if (!table_name.starts_with(kChoicePrefix)) return;
+  for (ResolvedColumn& column : columns) {
+    column.is_hidden |= column.name.starts_with(kKeyPrefix) || column.name == "quorate_clause" ||
+                        column.name == "quorate_count";
+  }
+}
 
 void lower_merge(const Write& write, const Source& target, const TokenCursor& cursor) {
   if (std::ranges::any_of(write.common_tables, &CommonTable::is_recursive))

@@ -5,6 +5,7 @@
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/system_tables.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/view_summary.h"
 
@@ -163,6 +164,7 @@ std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference&
   check_name_count(names.size(), columns.size(), table.name);
   for (size_t index = 0; index < names.size(); ++index)
     columns[index].name = columns[index].sql_name = names[index];
+  hide_merge_columns(table.name, columns);
   return columns;
 }
 

@@ -24,3 +24,9 @@ MERGE INTO rates USING users ON true WHEN MATCHED THEN DELETE WHEN MATCHED THEN 
 MERGE INTO rates USING users ON false WHEN NOT MATCHED THEN INSERT VALUES ('GBP', 1, 2);
 MERGE INTO rates USING users ON false WHEN NOT MATCHED THEN INSERT VALUES ('GBP', rate);
 MERGE INTO rates USING users ON true WHEN MATCHED THEN INSERT VALUES ('GBP', 1);
+MERGE INTO rates USING users ON false WHEN NOT MATCHED THEN INSERT VALUES ('GBP', 1 + count(*));
+MERGE INTO rates USING users ON false WHEN NOT MATCHED AND id = 1 THEN INSERT VALUES ('GBP', row_number() OVER ());
+MERGE INTO rates USING users ON false WHEN NOT MATCHED AND id = 1 THEN INSERT VALUES ('GBP', generate_series(1, 1));
+-- expect: answer
+MERGE INTO w USING rates r ON false WHEN NOT MATCHED AND currency = 'USD' THEN INSERT (id, s) VALUES (1, to_jsonb(r)::text); MERGE INTO w USING rates r ON currency = 'EUR' WHEN MATCHED THEN UPDATE SET s = s || r::text || ROW(r.*)::text; SELECT id, s FROM w;
+MERGE INTO rates USING (VALUES ('USD', 2)) s (code, n) ON currency = code WHEN MATCHED THEN UPDATE SET rate = n RETURNING s.*, to_json(s);
