@@ -50,3 +50,10 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
+
+
+def test_groups_whose_maximum_grows_fit_the_working_memory(start_cluster):
+    node = start_cluster("--layout", "1", "--memory-limit", "256MiB").nodes[0]
+    assert node.query(
+        "SELECT sum(length(longest)) FROM (SELECT max(repeat('x', g / 20000 * 2000)) AS longest"
+        " FROM generate_series(0, 39999) g GROUP BY g % 20000) groups") == [(40_000_000,)]
