@@ -57,3 +57,23 @@ def test_groups_whose_maximum_grows_fit_the_working_memory(start_cluster):
     assert node.query(
         "SELECT sum(length(longest)) FROM (SELECT max(repeat('x', g / 20000 * 2000)) AS longest"
         " FROM generate_series(0, 39999) g GROUP BY g % 20000) groups") == [(40_000_000,)]
+
+
+@pytest.mark.parametrize("statements, expected", [
+    ("""CREATE FUNCTION {0}_sum() RETURNS BIGINT LANGUAGE sql AS 'SELECT sum(n) FROM {0}';
+        CREATE TEMP TABLE {0} AS SELECT 7 AS n; SELECT {0}_sum()""", 7),
+    ("""CREATE FUNCTION {0}_sum() RETURNS BIGINT LANGUAGE sql AS 'SELECT sum(n) FROM {0}';
+        UPDATE {0} SET n = {0}_sum(); SELECT max(n) FROM {0}""", 3),
+    ("""CREATE FUNCTION {0}_draw() RETURNS FLOAT8 LANGUAGE sql AS 'SELECT random() AS x';
+        SELECT count(DISTINCT x) FROM (SELECT {0}_draw() AS x, generate_series(1, 2)) q""", 2),
+    ("""CREATE FUNCTION {0}_draw(n INT) RETURNS SETOF FLOAT8 LANGUAGE sql AS 'SELECT random()';
+        SELECT count(DISTINCT x) FROM {0}, {0}_draw(n) x""", 2),
+    ("SELECT name FROM {0} ORDER BY ROW(name, n)", "a"),
+])
+def test_functions_and_rows_answer_as_in_postgres(connection, unique_name, statements, expected):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""CREATE TABLE {unique_name} (n INT, name TEXT COLLATE "en-US-x-icu");
+                               INSERT INTO {unique_name} VALUES (1, 'B'), (1, 'a')""")
+        for statement in statements.format(unique_name).split(";"):
+            cursor = connection.execute(statement)
+        assert cursor.fetchone() == (expected,)
