@@ -130,6 +130,7 @@ class SnapshotSpill::Pass {
         metrics::get_counter("quorate_spilled_pages_total", "Old pages copied to disk for long reads");
     if (versions_.empty()) return;
     std::vector<PageSpan> contents;
+    contents.reserve(buffers_.size());
     for (const PageBuffer& buffer : buffers_) contents.emplace_back(*buffer);
     try {
       read_stored_versions();
@@ -190,6 +191,7 @@ class SnapshotSpill::Pass {
 
   void remove_unused_versions() {
     std::vector<SpilledPages::Ordinal> ordinals;
+    ordinals.reserve(readers_.size());
     for (const std::shared_ptr<SpilledSnapshot>& reader : readers_) ordinals.push_back(reader->ordinal);
     pages_->remove_unused_versions(ordinals);
   }

@@ -40,8 +40,9 @@ bool SpilledPages::try_read_page(PageNumber number, Ordinal ordinal, PageSpan ou
 
 SpilledPages::Ordinal SpilledPages::get_last_ordinal(PageNumber number) const {
   const std::scoped_lock lock(mutex_);
-  auto found = versions_.lower_bound({number + 1});
-  return found != versions_.begin() && (--found)->number == number ? found->last_ordinal : 0;
+  const auto next = versions_.lower_bound({number + 1});
+  if (next == versions_.begin()) return 0;
+  return std::prev(next)->number == number ? std::prev(next)->last_ordinal : 0;
 }
 
 size_t SpilledPages::get_index_bytes() const {
