@@ -104,6 +104,17 @@ def test_diverged_node_compares_its_pages(deployment):
     check_node(deployment, make_requests("early", range(1, 100)))
 
 
+def has_installed_delta(node):
+    """Whether a start has begun from a later state than the start before the first transfer.
+
+    A kill can fall between the end of the transfer and the log line that reports it.
+    """
+    before, _, after = node.read_log().partition("fetching a snapshot")
+    pattern = r"replayed the log to index (\d+), from (\d+)"
+    log_end = int(re.findall(pattern, before)[-1][0])
+    return any(int(checkpoint_index) > log_end for _, checkpoint_index in re.findall(pattern, after))
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_kills_during_a_delta_and_its_installation_leave_identical_pages(deployment, seed):
     generator = random.Random(seed)
@@ -116,12 +127,12 @@ def test_kills_during_a_delta_and_its_installation_leave_identical_pages(deploym
         deployment.start_node(node)
         deadline = time.monotonic() + 20
         while not (node.data_directory / path).exists() and time.monotonic() < deadline:
-            if "received a snapshot" in node.read_log() and not (node.data_directory / "complete").exists():
+            if has_installed_delta(node):
                 break
         time.sleep(generator.random() * 0.1)
         deployment.kill_node(node)
         run_requests(master, make_requests(round_number, generator.sample(range(1, ROW_COUNT), 50)))
     deployment.start_node(node)
-    wait_until(lambda: "received a snapshot" in node.read_log() and node.is_healthy(), "c1 serves")
+    wait_until(lambda: has_installed_delta(node) and node.is_healthy(), "c1 serves")
     assert not re.search("full copy|discarding|after a failure", node.read_log())
     check_node(deployment, requests)

@@ -144,9 +144,16 @@ def test_invalid_requests_store_nothing(cluster):
 def test_upload_past_a_limit_of_the_nodes_gives_413(start_cluster):
     cluster = start_cluster("--layout", "1", "--memory-limit", "256MiB")
     with run_service(cluster, cluster.nodes) as service:
-        status, document = service.send_request("/uploads", CSV_HEADER + f"1,5,{'a' * 95}\n" * 100_000, "key")
+        body = CSV_HEADER + f"1,5,{'a' * 95}\n" * 100_000
+        assert service.fetch_result("/uploads", body, "in-steps")["row_count"] == 100_000
+        # A trigger that queues jobs makes the COPY one command.
+        cluster.nodes[0].query("CREATE PROCEDURE audit() AS $$ SELECT 1; $$")
+        cluster.nodes[0].query("CREATE TRIGGER audit AFTER INSERT ON receipts "
+                               "BEGIN SELECT enqueue_unique('audit'); END")
+        total = service.read_total(1)
+        status, document = service.send_request("/uploads", body, "key")
         assert status == 413 and "limit" in document["error"], document
-        assert service.read_total(1) == (0, 0)
+        assert service.read_total(1) == total
 
 
 def test_upload_accepts_what_spreadsheets_save(cluster):
