@@ -96,7 +96,7 @@ The other 1,477 fall into the five accepted classes of the first table.
 
 Seeds 8001 to 8009, 1,103,125 statements against PostgreSQL 18: no silent difference. A developer also ran 10,000 cases of seed 7311 on the typing fixes, with the same counts as before them.
 
-## Regression files after issue 35
+## Regression files after MERGE, temporary tables and jsonpath
 
 The 46 files are `FILE_NAMES` in `tools/differential/regression.py`. Of 9,923 statements that PostgreSQL accepts,
 7,012 agree, 1,096 are refused, 1,775 need a refused statement and 40 differ; 20 invalid ones are accepted. The earlier
