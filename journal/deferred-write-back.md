@@ -56,3 +56,5 @@ Now the limit is half of the free space and the live segments, and on a short di
 
 - The share stayed below what the load needed (6,400 writes a second with the disk 55% busy), so a long load runs at the journal's limit. There a checkpoint waits for room, which lengthens the replay: one node's checkpoint was 19 s old.
 - Ten minutes append about 20 GB. Disks with 24 GB free cannot show the burst without its write-back.
+
+The switches for these timings are in [write_back_switches.patch](write_back_switches.patch), which applies to 744c10ed.
