@@ -112,3 +112,28 @@ A further run of 150 s on those machines had right answers. Its master was b2, w
 | --- | --- | --- |
 | the master's site is cut off | no commit for 18 s; the target is 1 s | The election took 0.65 s. The four remaining voters are all needed, and c2 was 490,000 entries behind. Nothing slows a master for a voter that it does not need yet. |
 | SIGKILL of all nodes, of which four return | writes resume 17 s after their start; the target is 15 s | The replay took 8 s on c1, 13 s on a2 and 14 s on a1. The last had more work: 814,000 entries against 361,000 and 456,000, since its checkpoint was older. |
+
+## All scenarios on one machine
+
+Every scenario ran at a7636253 on an idle 32-core machine, with six nodes unless the row says otherwise. All exited with 0 and had right answers. Most were shortened to a few seconds a phase.
+The first two rows alternated three times with 447d3632, which is in parentheses.
+
+| scenario | goodput, thousands a second | p99, ms, or the longest gap |
+| --- | --- | --- |
+| `burst`, 60 s | 38.5, 40, 40 (40 each) | **1,808, 49, 247** (50, 35, 18) |
+| `burst --rate 120000`, 8 s | 49, 22, 42 (38, 26, 31) | seconds, in both |
+| `append --rate 60000`; `blocks --rate 40000`, three runs | 35, 22, 12; 16, 12, 14 | seconds |
+| `peak` | 55.6; 79.9 | 46; 182 |
+| `load-sweep`, from 60,000 to 240,000 offered | 61, falling to 53 | |
+| `retry-storm`; `storm-failover`, at 240,000 offered | 59 to 60; 50 to 56 | |
+| `block-overload`, at 25,000 and 75,000 offered | 25; 28 | 183; 530 |
+| `starvation` | 15.5 | a gap of 2.2 s |
+| `connections`; while all reconnect | 40; 35.5 | 28; 827 |
+| `lossy`; `narrow` at 100 Mbit/s | 40; 40 | 23 and 27; 18 |
+| `site-loss`; `node-loss`; `rolling-restart`; `crash-all` | 40 | gaps of 794, 43, 368 and 2,623 ms |
+| `catch-up` | 40 | 59 to 134 |
+| `large`, three nodes at 20,000 | 20 | 154 |
+| `outage`; `slow-disks`, likewise | 20 afterwards | gaps of 12.8 s, with 10 s down; 1.5 s |
+| `half-cpu` | 14.3, with a peak of 24.7 | |
+
+So the gains of execution in groups, which `engine_benchmark` shows, do not appear in the cluster. The median of the burst fell by 0.6 ms, a follower's CPU time rose by a tenth, and its tail is worse.
