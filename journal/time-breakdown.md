@@ -133,7 +133,7 @@ The first two rows alternated three times with 447d3632, which is in parentheses
 | `site-loss`; `node-loss`; `rolling-restart`; `crash-all` | 40 | gaps of 794, 43, 368 and 2,623 ms |
 | `catch-up` | 40 | 59 to 134 |
 | `large`, three nodes at 20,000 | 20 | 154 |
-| `outage`; `slow-disks`, likewise | 20 afterwards | gaps of 12.8 s, with 10 s down; 1.5 s |
+| `outage`; `slow-disks`, likewise | 20 afterwards | gaps of 12.8 s, with 5 s down; 1.5 s |
 | `half-cpu` | 14.3, with a peak of 24.7 | |
 
 So the gains of execution in groups, which `engine_benchmark` shows, do not appear in the cluster. The median of the burst fell by 0.6 ms, a follower's CPU time rose by a tenth, and its tail is worse.
