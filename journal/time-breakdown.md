@@ -137,3 +137,6 @@ The first two rows alternated three times with 447d3632, which is in parentheses
 | `half-cpu` | 14.3, with a peak of 24.7 | |
 
 So the gains of execution in groups, which `engine_benchmark` shows, do not appear in the cluster. The median of the burst fell by 0.6 ms, a follower's CPU time rose by a tenth, and its tail is worse.
+
+To see whether the shared disk causes that tail, three bursts of 73473bda with the data in memory alternated with three on the disk. The host stole 6 to 9 CPUs in all six, so they do not answer it.
+A flush had a p99 of 2 ms in memory and of 55 to 67 ms on the disk, to which each node wrote 1.5 KB a command. But the commit p99 was 133 to 4,591 ms in memory, and 494 to 2,167 on the disk.
