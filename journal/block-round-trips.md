@@ -19,7 +19,7 @@ A retry at a node that has not applied its first attempt now gets 22023 at its f
 
 | option | why not |
 | --- | --- |
-| request the read index at `BEGIN` | The first query must see a write that was acknowledged after `BEGIN`, as in PostgreSQL (`bug-first-query-after-savepoint.md`). |
+| request the read index at `BEGIN` | The first query must see a write that was acknowledged after `BEGIN`, as in PostgreSQL (`bugs/first-query-after-savepoint.md`). |
 | answer writes from the node's own snapshot, and let `COMMIT` validate | Every reply to a write shows state. After another node has acknowledged a row, an `INSERT` of its key would succeed, and an `UPDATE` of it would report 0 rows. Confirming only errors and empty results leaves the first case. A client that rolls back is never told. |
 | a read lease | It depends on clocks. |
 

@@ -13,7 +13,7 @@ on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has 
 
 ## An earlier measurement, of b81a41e
 
-That commit has a change of admission that was [undone](bug-retry-storm-collapse.md). The goodput was 39,976, 39,976 and 39,968, all that was offered.
+That commit has a change of admission that was [undone](bugs/retry-storm-collapse.md). The goodput was 39,976, 39,976 and 39,968, all that was offered.
 The master took 79 to 81 µs against 74 to 81, and the p99 in site a was 32, 29 and 25 ms against 77, 22 and 23.
 
 ## An earlier measurement, of b8793d2

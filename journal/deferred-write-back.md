@@ -26,7 +26,7 @@ A command needs 0.62 reads and writes 0.37 pages, so random writes capped these 
 | How does the write-back yield? | It takes 15% of the time, measured around its own calls. | A busy disk lengthens the calls, so no threshold in milliseconds is needed. |
 | A thread, or between a checkpoint's writes? | A thread. | A checkpoint is paced over 85% of the time. |
 | One file, or one for each segment? | One, with first fit. | Asynchronous reads then need two rings, not hundreds. |
-| A freed page that is reused? | It is journaled. | The write-back could otherwise replace it with its old contents, and [a file copy could keep them](bug-live-copy-keeps-freed-pages.md). |
+| A freed page that is reused? | It is journaled. | The write-back could otherwise replace it with its old contents, and [a file copy could keep them](bugs/live-copy-keeps-freed-pages.md). |
 | A damaged page in the journal? | The damage moves to the database file. | It then fails only its page. An intact page of an earlier checkpoint is zeroed. |
 
 A start no longer waits for the journal, and the cycle is 5 s instead of 10, which halves the replay.

@@ -3,7 +3,7 @@
 ## Problem
 
 `FOR UPDATE` was accepted and locked nothing. Eight workers that locked, checked, paid and marked a row all paid. On a hot row four of five blocks got 40001, which Django and Rails
-do not retry, and a far site's blocks starved (`bug-far-block-starves.md`). Migration tools need advisory locks, which did not exist.
+do not retry, and a far site's blocks starved (`bugs/far-block-starves.md`). Migration tools need advisory locks, which did not exist.
 
 A block runs on its client's node, on a snapshot, and the master repeats it at `COMMIT`. Locks had to fit that design, and cost nothing to commands that take none.
 

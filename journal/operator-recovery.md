@@ -22,7 +22,7 @@ A permit lives in memory for 10 s, and the command repeats it. One that an opera
 | Online, with all survivors as voters | Rejected. Their election needs messages, which carry the new term to returning nodes before anything has committed. |
 | Online, with one voter, and the other survivors as learners | Chosen. The new membership commits with one flush, and the learners keep their data. Until their promotion, writes are on one disk. |
 
-The forced membership is a [resumption](bug-incomplete-resumption-lists.md) with a flag. The master tells every node that lacks it, and is no member or has other commits, to stop.
+The forced membership is a [resumption](bugs/incomplete-resumption-lists.md) with a flag. The master tells every node that lacks it, and is no member or has other commits, to stop.
 
 The simulator forces a quorum on a random node while the others go on. It found two defects in 2,000 seeds:
 

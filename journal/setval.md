@@ -27,7 +27,7 @@ The pointer is a row, so a rollback undid it, unlike in PostgreSQL.
 
 The repeated call names the counter, not the sequence, because the block may have replaced the table by another of the same name.
 
-Later fixes replaced this: see `bug-setval-repeats-keys.md` and `bug-setval-undone-by-error.md`.
+Later fixes replaced this: see `bugs/setval-repeats-keys.md` and `bugs/setval-undone-by-error.md`.
 
 PostgreSQL's name and the `ALWAYS` flag are further arguments in the column's default, so they follow a rename as they do there. Tables of 279b3df have
 neither: their sequence's name is derived from the current names, and they accept explicit keys.

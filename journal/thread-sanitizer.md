@@ -114,7 +114,7 @@ No report from it or from the undefined-behavior sanitizer; 1,186 tests passed a
 ## The cluster, backup and history tests under the thread sanitizer, at 2494a57
 
 No report; 809 tests passed and one failed, on a saturated machine. In `test_large_writes_never_overflow_the_link_to_the_master`, b1 answered nothing for 15 s while it took 40 writes
-of 16 MiB. a1 lost its quorum, and a write got 40003. The network thread was [copying the writes](bug-large-writes-block-heartbeats.md).
+of 16 MiB. a1 lost its quorum, and a write got 40003. The network thread was [copying the writes](bugs/large-writes-block-heartbeats.md).
 
 ## The thread sanitizer at 2b78a81
 

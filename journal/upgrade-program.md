@@ -6,7 +6,7 @@ that recovered the source of stored definitions. Their digests covered translate
 | option | verdict |
 | --- | --- |
 | Keep the branches, and add those for e1da65a | Every change of the dialect would need one more. |
-| Tell operators to upgrade through each release | It needs several outages, and e1da65a's own upgrade [loses casts](bug-upgrade-loses-casts.md). |
+| Tell operators to upgrade through each release | It needs several outages, and e1da65a's own upgrade [loses casts](bugs/upgrade-loses-casts.md). |
 | Run a frozen server on the directory, and stop it once it has upgraded | A node can need an upgraded peer's snapshot at any later time. That peer may have moved on to a protocol that the frozen server does not speak. |
 | Keep the comparison of logs in the server, and give the frozen program only the local work | Chosen. |
 

@@ -60,6 +60,6 @@ committed tail, unless a later batch or a checkpoint records its commit.
 ## The migration
 
 It runs on each node at the checkpoint's own position, not as a log entry: a restore has no master, and a node must not serve from stale indexes until one
-is elected. Translating a definition twice is not safe, so all changes go into one checkpoint, and wait for it [in a temporary file](bug-upgrade-index-memory.md).
+is elected. Translating a definition twice is not safe, so all changes go into one checkpoint, and wait for it [in a temporary file](bugs/upgrade-index-memory.md).
 
 A unique index with keys that are now equal loses its uniqueness, with a warning. Refusing to start would leave no way to correct the rows.

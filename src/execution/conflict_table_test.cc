@@ -83,7 +83,7 @@ TEST(ConflictTable, UnwrittenPageHasNoConflictPastTheHistory) {
   }
 }
 
-// A known issue: see journal/bug-long-command-false-conflicts.md.
+// A known issue: see journal/bugs/long-command-false-conflicts.md.
 TEST(ConflictTable, OverlappingWatchesHaveNoFalseConflictPastTheHistory) {
   ConflictTable table(kKiB);
   Index index;

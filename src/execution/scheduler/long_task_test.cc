@@ -136,7 +136,7 @@ TEST_F(LongTaskTest, OnlyAVoterThatAQuorumNeedsDelaysATaskToItsDeadline) {
   EXPECT_EQ(scheduler.get_wait_end(run), deadline);
 }
 
-// A known issue: see journal/bug-long-command-without-prepared-quorum.md.
+// A known issue: see journal/bugs/long-command-without-prepared-quorum.md.
 TEST_F(LongTaskTest, LostAnnouncementIsRepeatedNearTheDeadline) {
   TaskScheduler::Run run = start_long_command();
   run.task.deadline = now + seconds(2);

@@ -19,7 +19,7 @@ namespace quorate::node {
 //
 // A range is *superseded* once the master or another node has drawn higher values. A key comes from such a
 // range only while this node's blocks draw concurrently, and only if KeyOrder allows it. Otherwise it waits
-// for a new reservation. journal/bug-serial-keys-go-backward.md has the alternatives.
+// for a new reservation. journal/bugs/serial-keys-go-backward.md has the alternatives.
 class SequenceCache {
  public:
   using SubmitReservation = std::function<void(execution::ReserveSequence, Callback<WriteOutcome>)>;
