@@ -79,6 +79,10 @@ std::vector<storage::Record> RecordingEnvironment::scan_records(std::string_view
   return record_answer(records_.scan_records(begin, end, max_count));
 }
 
+std::string RecordingEnvironment::get_master_answer(absl::FunctionRef<std::string()> compute) {
+  return record_answer(compute());
+}
+
 int64_t RecordingEnvironment::get_last_drawn_value(std::string_view name, int64_t count) {
   return record_answer(records_.draw_sequence_values(name, count));
 }

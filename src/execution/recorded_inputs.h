@@ -65,6 +65,7 @@ class RecordingEnvironment final : public EntryEnvironment {
   std::optional<std::string> read_record(std::string_view key) override;
   std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
                                             size_t max_count) override;
+  std::string get_master_answer(absl::FunctionRef<std::string()> compute) override;
 
   const std::string& get_inputs() const { return inputs_; }
   std::string take_inputs() { return std::move(inputs_); }
@@ -107,6 +108,7 @@ class ReplayingEnvironment final : public EntryEnvironment {
   std::vector<storage::Record> scan_records(std::string_view, std::string_view, size_t) override {
     return inputs_.read<std::vector<storage::Record>>();
   }
+  std::string get_master_answer(absl::FunctionRef<std::string()>) override { return inputs_.read<std::string>(); }
 
  private:
   int64_t get_last_drawn_value(std::string_view, int64_t) override { return inputs_.read<int64_t>(); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "base/memory/memory_shares.h"
 #include "dialect/command.h"
 #include "dialect/lock.h"
@@ -49,6 +51,9 @@ class Environment {
   // `begin` and `end` share their first byte.
   virtual std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
                                                     size_t max_count) = 0;
+
+  // For a result that may differ between nodes. The master logs it, and followers do not call `compute`.
+  virtual std::string get_master_answer(absl::FunctionRef<std::string()> compute) { return compute(); }
 
   // Null unless the running statement is on its client's node, and may take locks.
   virtual LockProbe* find_lock_probe() { return nullptr; }

@@ -108,6 +108,11 @@ SequenceRange Inputs::discard_cached_values(std::string_view name) {
   return call_external([&] { return environment_->discard_cached_values(name); });
 }
 
+std::string Inputs::get_master_answer(absl::FunctionRef<std::string()> compute) {
+  ++call_count_;
+  return call_external([&] { return environment_->get_master_answer(compute); });
+}
+
 void Inputs::record_value(SequenceValue value) {
   MemoryBudget::charge_bytes(sizeof value + value.sequence_name.size());
   recording_->sequence_values.push_back(std::move(value));

@@ -37,6 +37,7 @@ class Inputs {
   void fill_random_bytes(std::span<uint8_t> output);
   int64_t draw_sequence_value(std::string_view name, std::optional<KeyDraw> key = std::nullopt);
   SequenceRange discard_cached_values(std::string_view name);
+  std::string get_master_answer(absl::FunctionRef<std::string()> compute);
   // Adds `value` to the expectation of a recorded statement.
   void record_value(SequenceValue value);
   // In a replay, returns the next such value of that `name`.

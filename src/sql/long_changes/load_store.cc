@@ -5,14 +5,12 @@
 
 #include "sqlite/authorizer.h"
 #include "sqlite/sqlite_value.h"
-#include "storage/pages/statement_pages.h"
 
 namespace quorate::sql {
 namespace {
 
 // A chunk's row takes at most 16 KiB, and a few bytes if its pages are consecutive.
 constexpr storage::PageNumber kChunkPageCount = 8192;
-constexpr int kMaxFreedRowCount = 64;
 
 }  // namespace
 
@@ -25,8 +23,7 @@ void LoadStore::create_load(const LoadDefinition& definition, const LoadState& s
   connection.run_as_ddl([&] {
     connection.run_query(
         fmt::format("CREATE TABLE IF NOT EXISTS {} (id INTEGER PRIMARY KEY, definition BLOB)", kLoadTable));
-    connection.run_query(
-        fmt::format("CREATE TABLE IF NOT EXISTS {} (id INTEGER PRIMARY KEY, pages BLOB)", kGarbageTable));
+    create_garbage_table(context_);
     connection.run_query(fmt::format("CREATE TABLE {} (id INTEGER PRIMARY KEY, contents BLOB)", table_));
     connection.run_query(fmt::format("INSERT INTO {} VALUES (?1, ?2)", kLoadTable),
                          {id_, Blob{encode(definition)}});
@@ -107,32 +104,6 @@ std::vector<std::pair<std::string, storage::PageNumber>> list_trees(TransactionC
       trees.emplace_back(get_text(row[0]), static_cast<storage::PageNumber>(std::get<int64_t>(row[1])));
   });
   return trees;
-}
-
-bool has_garbage(TransactionContext& context) {
-  return has_internal_table(context.connection, kGarbageTable) &&
-         !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", kGarbageTable)).empty();
-}
-
-void free_garbage(TransactionContext& context) {
-  Connection& connection = context.connection;
-  if (!has_garbage(context)) return;
-  int64_t last_id = 0;
-  {
-    const std::vector<Row> rows = connection.run_query(
-        fmt::format("SELECT id, pages FROM {} LIMIT {}", kGarbageTable, kMaxFreedRowCount));
-    storage::StatementPages pages(connection.get_pages());
-    for (const Row& row : rows) {
-      if (pages.get_freed_pages().size() >= kChunkPageCount / 2) break;
-      last_id = std::get<int64_t>(row[0]);
-      storage::PageSet::deserialize(std::get<Blob>(row[1]).bytes).visit_ranges([&](storage::PageRange range) {
-        for (storage::PageNumber number = range.begin; number < range.end; ++number) pages.free_page(number);
-      });
-    }
-    pages.commit_changes();
-  }
-  const RowObserver::Pause pause(context.rows);
-  connection.run_query(fmt::format("DELETE FROM {} WHERE id <= ?1", kGarbageTable), {last_id});
 }
 
 }  // namespace quorate::sql

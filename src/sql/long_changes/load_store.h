@@ -2,14 +2,11 @@
 // digest covers them and no result depends on them.
 #pragma once
 
-#include "sql/transaction_context.h"
+#include "sql/long_changes/garbage.h"
 #include "storage/pages/page_set.h"
 #include "storage/pages/tree_fork.h"
 
 namespace quorate::sql {
-
-// Each row is a set of pages that no tree uses, and that are not free yet.
-inline constexpr const char* kGarbageTable = "quorate_internal_garbage";
 
 struct LoadState {
   std::vector<LoadId> earlier_ids;  // See BeginLoad.
@@ -62,9 +59,5 @@ class LoadStore final : public storage::ForkPages {
 // The names and root pages of a table's b-trees.
 std::vector<std::pair<std::string, storage::PageNumber>> list_trees(TransactionContext& context,
                                                                     const std::string& table);
-
-bool has_garbage(TransactionContext& context);
-// Frees some thousand pages. The transaction must have no other changes.
-void free_garbage(TransactionContext& context);
 
 }  // namespace quorate::sql

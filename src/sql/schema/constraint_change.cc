@@ -7,6 +7,7 @@
 #include <map>
 
 #include "dialect/syntax/token_cursor.h"
+#include "sql/long_changes/garbage.h"
 #include "sql/schema/stored_definition.h"
 #include "sqlite/authorizer.h"
 
@@ -72,7 +73,9 @@ void replace_constraints(TransactionContext& context, const std::string& table, 
     empty_index_names.push_back(name);
   }
   for (const auto& [columns, name] : temporary_names) {
-    if (!new_names.contains(columns)) connection.run_query("DROP INDEX " + name);
+    if (new_names.contains(columns)) continue;
+    detach_large_trees(context, name);
+    connection.run_query("DROP INDEX " + name);
   }
   edit_schema(context, [&] {
     for (const auto& [columns, name] : new_names)

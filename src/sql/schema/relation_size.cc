@@ -2,43 +2,23 @@
 
 #include "base/sqlstate.h"
 #include "sql/direct/btree_page.h"
-#include "sql/direct/fallback.h"
+#include "sql/schema/tree_sample.h"
 
 namespace quorate::sql {
 namespace {
 
-using direct::check_page, direct::Fallback, direct::get_cell_count, direct::get_child, direct::get_page_type,
-    direct::get_payload, direct::is_leaf, direct::kOverflowDataBytes, direct::PageType, direct::Payload,
-    storage::kPageBytes, storage::PageNumber;
+using direct::kOverflowDataBytes;
 
 constexpr size_t kMaxSampledLeafCount = 1024;
-constexpr int kMaxDepth = 20;
 
-// Reads `leaf_budget` leaves at most, evenly spaced.
-double estimate_page_count(storage::PageTransaction& pages, PageNumber number, size_t leaf_budget,
-                           int depth) {
-  storage::PageBytes buffer;
-  pages.read_page(number, buffer);
-  const auto* page = reinterpret_cast<const uint8_t*>(buffer.data());
-  const PageType type = get_page_type(page);
-  check_page(page, type == PageType::kTableInterior || type == PageType::kTableLeaf, /*is_root=*/depth == 0);
-  size_t own_page_count = 1;
-  for (size_t index = 0; type != PageType::kTableInterior && index < get_cell_count(page); ++index) {
-    const Payload payload = get_payload(page, index);
-    own_page_count +=
-        (payload.size - payload.local_bytes.size() + kOverflowDataBytes - 1) / kOverflowDataBytes;
+size_t count_overflow_pages(const uint8_t* page) {
+  if (direct::get_page_type(page) == direct::PageType::kTableInterior) return 0;
+  size_t page_count = 0;
+  for (size_t index = 0; index < direct::get_cell_count(page); ++index) {
+    const direct::Payload payload = direct::get_payload(page, index);
+    page_count += (payload.size - payload.local_bytes.size() + kOverflowDataBytes - 1) / kOverflowDataBytes;
   }
-  if (is_leaf(type) || depth == kMaxDepth) return static_cast<double>(own_page_count);
-  const size_t child_count = get_cell_count(page) + 1;
-  const size_t sample_count = std::min(child_count, leaf_budget);
-  double sampled_page_count = 0;
-  for (size_t index = 0; index < sample_count; ++index) {
-    sampled_page_count +=
-        estimate_page_count(pages, get_child(page, (2 * index + 1) * child_count / (2 * sample_count)),
-                            leaf_budget / sample_count, depth + 1);
-  }
-  return static_cast<double>(own_page_count) +
-         sampled_page_count * static_cast<double>(child_count) / static_cast<double>(sample_count);
+  return page_count;
 }
 
 // SQLite names the index of a key by its position. A key that is the rowid has none, and gives the empty
@@ -64,15 +44,13 @@ int64_t measure_relation(TransactionContext& context, const CatalogRelation& rel
     throw SqlException(sqlstate::kFeatureNotSupported,
                        "the size of a relation is not available in a transaction that writes");
   const storage::PageNumber root = context.connection.find_root_page(find_sqlite_name(context, relation));
-  try {
-    return root == 0 ? 0
-                     : std::llround(estimate_page_count(context.connection.get_pages(), root,
-                                                        kMaxSampledLeafCount, 0)) *
-                           int64_t{kPageBytes};
-  } catch (const Fallback&) {
-    throw SqlException(sqlstate::kDataCorrupted,
-                       "a page of the relation " + relation.entry.name + " is malformed");
-  }
+  if (root == 0) return 0;
+  double page_count = 0;
+  sample_tree(context.connection.get_pages(), root, relation.entry.name, kMaxSampledLeafCount,
+              [&](const uint8_t* page, double weight) {
+                page_count += weight * static_cast<double>(1 + count_overflow_pages(page));
+              });
+  return std::llround(page_count) * int64_t{storage::kPageBytes};
 }
 
 }  // namespace quorate::sql

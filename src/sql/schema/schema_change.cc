@@ -4,6 +4,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/types/conversion.h"
 #include "sql/procedure.h"
+#include "sql/schema/analysis.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/do_block.h"
@@ -93,6 +94,7 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
       {"GRANT", change_privileges},
       {"REVOKE", change_privileges},
       {"ALTER DEFAULT PRIVILEGES", alter_default_privileges},
+      {"ANALYZE", analyze_tables},
       {"TRUNCATE TABLE", truncate_tables}};
   const std::string& verb = plan.get_parsed().verb;
   TokenCursor cursor(text);

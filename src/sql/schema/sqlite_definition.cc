@@ -3,6 +3,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/signatures/volatility.h"
+#include "sql/long_changes/garbage.h"
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/alteration_check.h"
 #include "sql/schema/constraint_change.h"
@@ -116,6 +117,7 @@ void run_sqlite_drop(TransactionContext& context, const SchemaObject& object) {
     retain_table_columns(context, object.name);
     record_dropped_columns(context, object.name);
   }
+  if (object.type == "table" || object.type == "index") detach_large_trees(context, object.name);
   context.connection.run_query(fmt::format("DROP {} {}", object.type, quote_identifier(object.name)));
   finish_definition(context);
 }

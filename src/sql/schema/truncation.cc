@@ -1,6 +1,7 @@
 #include "sql/schema/truncation.h"
 
 #include "dialect/resolve/scope.h"
+#include "sql/long_changes/garbage.h"
 #include "sql/privilege_check.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/sequence_definition.h"
@@ -34,6 +35,7 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
     }
   }
   for (const CatalogEntry& table : tables) {
+    detach_large_trees(context, table.name);
     run_unchecked_write(context, "DELETE FROM " + quote_identifier(table.name));
     if (!restarts) continue;
     for (const CatalogEntry& sequence :

@@ -1,0 +1,43 @@
+#include "sql/schema/tree_sample.h"
+
+#include "base/sqlstate.h"
+#include "sql/direct/btree_page.h"
+
+namespace quorate::sql {
+namespace {
+
+using direct::PageType;
+
+constexpr int kMaxDepth = 20;
+
+void sample_subtree(storage::PageTransaction& pages, storage::PageNumber number, size_t max_leaf_count,
+                    int depth, double weight, SampledPageVisitor visitor) {
+  storage::PageBytes buffer;
+  pages.read_page(number, buffer);
+  const auto* page = reinterpret_cast<const uint8_t*>(buffer.data());
+  const PageType type = direct::get_page_type(page);
+  direct::check_page(page, type == PageType::kTableInterior || type == PageType::kTableLeaf,
+                     /*is_root=*/depth == 0);
+  visitor(page, weight);
+  if (direct::is_leaf(type) || depth == kMaxDepth) return;
+  const size_t child_count = direct::get_cell_count(page) + 1;
+  const size_t sample_count = std::min(child_count, max_leaf_count);
+  for (size_t index = 0; index < sample_count; ++index) {
+    sample_subtree(pages, direct::get_child(page, (2 * index + 1) * child_count / (2 * sample_count)),
+                   max_leaf_count / sample_count, depth + 1,
+                   weight * static_cast<double>(child_count) / static_cast<double>(sample_count), visitor);
+  }
+}
+
+}  // namespace
+
+void sample_tree(storage::PageTransaction& pages, storage::PageNumber root, const std::string& relation,
+                 size_t max_leaf_count, SampledPageVisitor visitor) {
+  try {
+    sample_subtree(pages, root, max_leaf_count, /*depth=*/0, /*weight=*/1, visitor);
+  } catch (const direct::Fallback&) {
+    throw SqlException(sqlstate::kDataCorrupted, "a page of the relation " + relation + " is malformed");
+  }
+}
+
+}  // namespace quorate::sql
