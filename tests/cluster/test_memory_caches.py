@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -66,13 +67,21 @@ def test_plans_of_idle_connections_are_released(cluster, node):
     if has_sanitizer(cluster.get_process_id(node)):
         pytest.skip("MemoryGuard needs the allocator that a sanitizer replaces")
     node.query("CREATE TABLE wide (" + ", ".join(f"c{index} INTEGER" for index in range(200)) + ")")
-    with contextlib.ExitStack() as stack:
-        for _ in range(24):
-            connection = stack.enter_context(node.connect(autocommit=False))
+    half_share_bytes = (LIMIT_MIB << 20) // 64
+    has_many_plans = threading.Event()
+
+    def compile_queries(connection, _):
+        def try_exceed_half_share():
             for index in range(20):
-                connection.execute(f"SELECT * FROM wide a, wide b WHERE a.c0 = %s + {index}", [1])
-        half_share_bytes = (LIMIT_MIB << 20) // 64
-        wait_until(lambda: node.get_metric("quorate_plan_bytes") > half_share_bytes, "blocks hold plans")
+                query = f"SELECT * FROM wide a, wide b WHERE a.c0 = %s + {index}"
+                execute_with_retries(connection, query, [1])
+            if node.get_metric("quorate_plan_bytes") > half_share_bytes:
+                has_many_plans.set()
+            return has_many_plans.is_set()
+
+        wait_until(try_exceed_half_share, "the plans exceed half of their share")
+
+    run_clients(node, 24, compile_queries)
     wait_until(lambda: node.get_metric("quorate_plan_bytes") <= half_share_bytes, "the plans are released")
 
 
