@@ -38,7 +38,8 @@ a requested page that lay past the end of its older checkpoint.
 ## Records
 
 RocksDB's files differ between nodes and are small: jobs and sequences. They travel whole. Request IDs are 0.4 TB, and their generations differ too, so the source sends the files that have a record after the base, and the receiver writes
-those records into its own. The price is the file that straddles the base, up to 512 MiB. Cutting generations at common indexes would make a whole quorum flush at once.
+those records into its own. The file that straddles the base has up to 512 MiB, and at first travelled whole. A test showed that by chance, when a merge on the source joined 3 MiB of old records to 90 KB of new ones.
+The source now copies its blocks from the first new record on. Cutting generations at common indexes would make a whole quorum flush at once.
 
 A snapshot's records used to be ahead of its pages, and a backup replayed the log to join them. An incremental backup has no state to replay on. The record store already keeps an export at the last checkpoint, so copies now take that.
 

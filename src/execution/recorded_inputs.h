@@ -108,7 +108,9 @@ class ReplayingEnvironment final : public EntryEnvironment {
   std::vector<storage::Record> scan_records(std::string_view, std::string_view, size_t) override {
     return inputs_.read<std::vector<storage::Record>>();
   }
-  std::string get_master_answer(absl::FunctionRef<std::string()>) override { return inputs_.read<std::string>(); }
+  std::string get_master_answer(absl::FunctionRef<std::string()>) override {
+    return inputs_.read<std::string>();
+  }
 
  private:
   int64_t get_last_drawn_value(std::string_view, int64_t) override { return inputs_.read<int64_t>(); }

@@ -57,8 +57,8 @@ bool has_more_pages(TransactionContext& context, const std::string& name, int64_
 void detach_large_trees(TransactionContext& context, const std::string& name) {
   if (!has_more_pages(context, name, kMaxUndetachedPageCount)) return;
   Connection& connection = context.connection;
-  for (const Row& table :
-       connection.run_query("SELECT tbl_name FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type != 'trigger'", {name}))
+  for (const Row& table : connection.run_query(
+           "SELECT tbl_name FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type != 'trigger'", {name}))
     context.rows.get_load_locks().check_change(get_text(table[0]), TableLockMode::kPrimaryKeys);
   for (const PageNumber root : list_roots(connection, name)) {
     PageNumber new_root = 0;

@@ -12,8 +12,8 @@ inline constexpr const char* kGarbageTable = "quorate_internal_garbage";
 // Changes the schema, unless the table exists.
 void create_garbage_table(TransactionContext& context);
 
-// Whether the index `name`, or the table `name` with its indexes, has over `page_count` pages beside the roots.
-// Reads at most that many. Starts SQLite's write transaction.
+// Whether the index `name`, or the table `name` with its indexes, has over `page_count` pages beside the
+// roots. Reads at most that many. Starts SQLite's write transaction.
 bool has_more_pages(TransactionContext& context, const std::string& name, int64_t page_count);
 
 // Precedes a statement that drops or empties the index or table `name`. If that has too many pages for one

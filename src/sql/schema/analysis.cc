@@ -19,8 +19,11 @@ struct TreeStatistics {
   std::optional<std::string> index;
   std::string text;  // The row count, and then the rows for each value of the first 1, 2, ... key columns.
 };
-// By table. Those that are missing are small.
-using SampledStatistics = std::vector<std::pair<std::string, std::vector<TreeStatistics>>>;
+
+struct SampledTable {
+  std::string name;
+  std::vector<TreeStatistics> trees;
+};
 
 // Estimates the number of distinct values of each prefix of a key, from how often neighbors differ. A value
 // that fills many leaves seldom ends in a sampled one, so the values that were seen are a lower bound.
@@ -111,8 +114,9 @@ std::vector<std::string> read_table_names(TransactionContext& context, TokenCurs
     if (cursor.peek_token().is("(")) cursor.skip_parentheses();
     tables.push_back(get_text(
         context.connection
-            .run_query("SELECT tbl_name FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type != 'trigger'",
-                       {relation.name})
+            .run_query(
+                "SELECT tbl_name FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type != 'trigger'",
+                {relation.name})
             .at(0)[0]));
   } while (cursor.accept_token(","));
   return tables;
@@ -129,13 +133,14 @@ void analyze_tables(TransactionContext& context, TokenCursor& cursor) {
     for (CatalogEntry& table : context.schema.get_store().list_children(0, kTable))
       tables.push_back(std::move(table.name));
   }
-  // The sample reads pages past SQLite's cache. It depends on the shapes of trees, which differ between layouts.
+  // The sample reads pages past SQLite's cache. It depends on the shapes of trees, which differ between
+  // layouts.
   connection.check_result(sqlite3_db_cacheflush(connection.get_handle()));
-  const auto sampled_tables = decode<SampledStatistics>(context.inputs.get_master_answer([&] {
-    SampledStatistics statistics;
+  const auto sampled_tables = decode<std::vector<SampledTable>>(context.inputs.get_master_answer([&] {
+    std::vector<SampledTable> statistics;
     for (const std::string& table : tables) {
       if (has_more_pages(context, table, kMaxScannedPageCount))
-        statistics.emplace_back(table, sample_table(connection, table));
+        statistics.push_back({table, sample_table(connection, table)});
     }
     return encode(statistics);
   }));
@@ -148,7 +153,8 @@ void analyze_tables(TransactionContext& context, TokenCursor& cursor) {
     std::erase(tables, table);
     connection.run_query("DELETE FROM sqlite_stat1 WHERE tbl = ?1 COLLATE NOCASE", {table});
     for (const auto& [index, text] : trees)
-      connection.run_query("INSERT INTO sqlite_stat1 VALUES (?1, ?2, ?3)", {table, index ? Value(*index) : Value(), text});
+      connection.run_query("INSERT INTO sqlite_stat1 VALUES (?1, ?2, ?3)",
+                           {table, index ? Value(*index) : Value(), text});
   }
   for (const std::string& table : tables) connection.run_query("ANALYZE main." + quote_identifier(table));
   load_statistics();

@@ -14,8 +14,8 @@ struct TreeWalk {
   };
 
   bool is_finished() const { return path.empty(); }
-  // Returns up to `max_count` further pages, overflow pages included. No later call reads them, so they may be
-  // freed. Omits what lies below a malformed page. Throws as PageTransaction::read_page does.
+  // Returns up to `max_count` further pages, overflow pages included. No later call reads them, so they may
+  // be freed. Omits what lies below a malformed page. Throws as PageTransaction::read_page does.
   std::vector<PageNumber> take_pages(PageTransaction& transaction, size_t max_count);
 
   std::vector<Level> path;  // Starts at the root.
