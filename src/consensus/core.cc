@@ -396,8 +396,12 @@ bool Core::append(Batch batch) {
   return components_->master && components_->master->append(std::move(batch));
 }
 
-bool Core::is_commit_overdue() const {
-  return components_->master && components_->master->is_commit_overdue();
+bool Core::should_defer_commands() const {
+  return components_->master && components_->master->should_defer_commands();
+}
+
+double Core::get_paused_share() const {
+  return components_->master ? components_->master->get_paused_share() : 0;
 }
 
 void Core::on_sequencer_paused(Term term) {

@@ -44,10 +44,11 @@ class Core {
   // Appends a kCommands batch that this master has executed, and sets its commit_index. Returns false,
   // and does nothing, if the mastership of `batch.term` has ended: StopSequencer is or was in an Output.
   bool append(Batch batch);
-  // Whether this is a master with a batch that has waited kMaxCommitDelay for its commit. It should then
-  // start no further command: a follower that the next quorum needs must execute them all before any new
-  // write commits.
-  bool is_commit_overdue() const;
+  // Whether this is a master that should start no command now: a batch has waited kMaxCommitDelay for its
+  // commit, or VoterPacer pauses. A follower that the next quorum needs must execute all earlier commands
+  // before any new write commits.
+  bool should_defer_commands() const;
+  double get_paused_share() const;  // Of the time, for which VoterPacer now pauses.
   // Answers the PauseSequencer of `term`.
   void on_sequencer_paused(Term term);
 

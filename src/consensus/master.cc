@@ -96,6 +96,7 @@ void Master::run_timers() {
   replicator_.update_followers();  // The commit may have removed one.
   context_.log.count_unforced_votes([&](NodeId id) { return replicator_.get_unforced_vote(id); });
   sample_log_end();
+  pacer_.run_timers();
   heartbeats_.run_timers();
   replicator_.run_timers();
 

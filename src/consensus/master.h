@@ -6,6 +6,7 @@
 #include "consensus/heartbeats.h"
 #include "consensus/placement.h"
 #include "consensus/replicator.h"
+#include "consensus/voter_pacer.h"
 
 namespace quorate::consensus {
 
@@ -27,7 +28,10 @@ class Master {
   void stop_sequencer();
   // If so, this object must do nothing more: a successor may rely on its last proof for a drop.
   bool has_resigned() const { return has_resigned_; }
-  bool is_commit_overdue() const { return context_.now - sample_time_ >= kMaxCommitDelay; }
+  bool should_defer_commands() const {
+    return context_.now - sample_time_ >= kMaxCommitDelay || pacer_.is_pausing();
+  }
+  double get_paused_share() const { return pacer_.get_paused_share(); }
 
   Replicator& get_replicator() { return replicator_; }
   Heartbeats& get_heartbeats() { return heartbeats_; }
@@ -69,6 +73,7 @@ class Master {
   Replicator replicator_;
   Heartbeats heartbeats_;
   Placement placement_;
+  VoterPacer pacer_{context_, peers_, replicator_};
   SequencerState sequencer_state_ = SequencerState::kRunning;
   TimePoint check_time_;
   Index sampled_end_index_;  // Sampled again once it has committed.

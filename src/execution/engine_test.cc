@@ -288,16 +288,16 @@ TEST_F(EngineTest, ParallelExecutionAndReplayAreSerializable) {
   EXPECT_FALSE(refused_index_);
 }
 
-TEST_F(EngineTest, OverdueCommitDefersNewCommands) {
+TEST_F(EngineTest, DeferringMasterStartsNoCommand) {
   Master& master = *master_->find_master();
   master.pause();
-  master.set_commit_overdue(true);
+  master.set_deferring_tasks(true);
   master.resume();
   const uint64_t number = submit({"CALL credit(1)"});
   int poll_count = 0;
   run_until([&] { return ++poll_count == 500; });
   EXPECT_FALSE(results_.contains(number));
-  master.set_commit_overdue(false);
+  master.set_deferring_tasks(false);
   EXPECT_FALSE(wait_for_result(number).error);
 }
 

@@ -265,7 +265,7 @@ void Node::execute_batch(const Batch& batch) {
 }
 
 std::optional<LogPosition> Node::submit_write(size_t payload_bytes) {
-  if (!is_running() || is_paused_ || !conditions.is_healthy || get_core().is_commit_overdue())
+  if (!is_running() || is_paused_ || !conditions.is_healthy || get_core().should_defer_commands())
     return std::nullopt;
   auto& sequencer = process_->sequencer;
   if (!sequencer || process_->executed_index < process_->sequencer_start_index) return std::nullopt;

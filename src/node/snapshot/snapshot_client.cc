@@ -38,8 +38,11 @@ void SnapshotClient::throw_refusal() {
 std::string SnapshotClient::receive_bytes(std::future<std::string> reply) {
   static auto& received_bytes =
       metrics::get_counter("quorate_snapshot_received_bytes_total", "Snapshot bytes received");
-  if (reply.wait_for(options_.reply_timeout) != std::future_status::ready) {
-    throw TransferError("the source did not answer");
+  constexpr Duration kWaitInterval = std::chrono::milliseconds(100);
+  const TimePoint deadline = Clock::now() + options_.reply_timeout;
+  while (reply.wait_until(std::min(deadline, Clock::now() + kWaitInterval)) != std::future_status::ready) {
+    if (Clock::now() >= deadline) throw TransferError("the source did not answer");
+    options_.on_wait();
   }
   std::string bytes;
   try {

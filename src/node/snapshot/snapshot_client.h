@@ -33,6 +33,8 @@ class SnapshotClient {
     // Called repeatedly with the lowest index at which the copy can end. It may need the log after that.
     std::function<void(Index)> on_log_needed = [](Index) {};
     bool counts_received_bytes = true;  // In the metric of snapshots.
+    // Called ten times a second while a reply is outstanding. It may throw.
+    std::function<void()> on_wait = [] {};
   };
 
   SnapshotClient(RpcEndpoint& rpc, NodeId source, Options options)

@@ -13,7 +13,7 @@ namespace fs = std::filesystem;
 using consensus::Core;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
-// Also precedes the first attempt, so that a node that has just started knows all sources.
+// Also follows the node's start, so that it knows all sources.
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
 constexpr Duration kRetentionInterval = std::chrono::seconds(5);
@@ -98,8 +98,8 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
   SnapshotTransfer::Options options{.min_index = request.min_index,
                                     .is_stalled = true,
                                     .may_have_diverged = request.has_diverged && !has_failed_on_damage()};
-  while (true) {
-    std::this_thread::sleep_for(kRetryDelay);
+  std::this_thread::sleep_until(started_at_ + kRetryDelay);
+  for (;; std::this_thread::sleep_for(kRetryDelay)) {
     const bool is_overdue = Clock::now() >= switch_time;
     const Sources sources =
         choose_source(request.min_index, is_overdue) ? find_sources(request.min_index) : Sources();
@@ -372,9 +372,13 @@ void SnapshotFetcher::consider_optional_snapshot() {
 
 // Does not return if it installs a snapshot.
 void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal& proposal) {
+  // The source may be lost, and writes may then wait for a required snapshot from another.
+  const auto check_need = [this] {
+    if (!query_core(&Core::is_far_behind)) throw TransferError("the snapshot would no longer be faster");
+  };
   uint64_t size_bytes = 0;
   const auto is_worthwhile = [&](std::optional<storage::CheckpointMetadata> base) {
-    size_bytes = SnapshotClient(rpc_, proposal.source, {})
+    size_bytes = SnapshotClient(rpc_, proposal.source, {.on_wait = check_need})
                      .call_source(snapshot_protocol::MeasureState{std::move(base)});
     return size_bytes <= proposal.max_bytes &&
            size_bytes <= fs::space(directory_.get_state_path()).available / kMinFreeBytesPerSnapshotByte;
@@ -384,12 +388,9 @@ void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
     spdlog::info("fetching a snapshot of {} MiB at or above index {}, because that is faster than the replay",
                  size_bytes / kMiB, proposal.min_index);
   };
-  const auto check_need = [this](uint64_t) {
-    if (!query_core(&Core::is_far_behind)) throw TransferError("the snapshot would no longer be faster");
-  };
   SnapshotClient& client = optional_client_.emplace(
       rpc_, proposal.source,
-      SnapshotClient::Options{.on_progress = check_need, .accepts_damaged_pages = true});
+      SnapshotClient::Options{.on_progress = [check_need](uint64_t) { check_need(); }, .accepts_damaged_pages = true, .on_wait = check_need});
   SnapshotTransfer transfer(
       transfer_parts_, client,
       {.min_index = proposal.min_index, .prefetches_records = true, .on_started = on_started});

@@ -63,6 +63,7 @@ class SnapshotFetcher {
   const std::function<void()> restart_process_;
   const NodeId self_id_;
   const Duration layout_copy_delay_;
+  const TimePoint started_at_ = Clock::now();
 
   std::mutex mutex_;
   std::optional<consensus::FetchSnapshot> requirement_;

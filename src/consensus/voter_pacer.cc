@@ -1,0 +1,95 @@
+#include "consensus/voter_pacer.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace quorate::consensus {
+namespace {
+
+// A voter executes this backlog during the election that follows the loss of the master.
+constexpr Duration kMinPacedLag = 400ms;
+constexpr Duration kMaxPacedLag = 5s;
+// Of the master's rate, what a paced voter must execute at least, and what the pacing aims for.
+constexpr uint64_t kMinVoterRatePercent = 50;
+constexpr uint64_t kTargetVoterRatePercent = 110;
+
+constexpr Duration kSampleInterval = 100ms;
+constexpr Duration kRateWindow = 300ms;
+// For one sample.
+constexpr uint64_t kMinSpeedPercent = 80;
+constexpr uint64_t kMaxSpeedPercent = 115;
+
+constexpr Duration kPacingPeriod = 6ms;
+constexpr double kMinRunningShare = 1.0 / 3;
+
+}  // namespace
+
+void VoterPacer::run_timers() {
+  if (samples_.empty() || context_.now - samples_.back().time >= kSampleInterval) {
+    add_sample();
+    running_share_ =
+        std::clamp(running_share_ * static_cast<double>(find_speed_percent()) / 100, kMinRunningShare, 1.0);
+  }
+  const Duration offset = context_.now.time_since_epoch() % kPacingPeriod;
+  const auto running_time = std::chrono::duration_cast<Duration>(kPacingPeriod * running_share_);
+  is_pausing_ = offset >= running_time;
+  if (running_time < kPacingPeriod)
+    context_.request_wakeup(context_.now - offset + (is_pausing_ ? kPacingPeriod : running_time));
+}
+
+void VoterPacer::add_sample() {
+  Sample& sample = samples_.emplace_back(Sample{context_.now, context_.log.get_end().index});
+  for (const Progress& follower : replicator_.get_followers()) sample.votes[follower.id] = follower.get_vote();
+  while (samples_.size() > 1 && context_.now - samples_[1].time >= kMaxPacedLag) samples_.pop_front();
+}
+
+const VoterPacer::Sample* VoterPacer::find_sample(Duration age) const {
+  const auto newest_first = std::views::reverse(samples_);
+  const auto found =
+      std::ranges::find_if(newest_first, [&](const Sample& sample) { return context_.now - sample.time >= age; });
+  return found == newest_first.end() ? nullptr : &*found;
+}
+
+uint64_t VoterPacer::get_allowed_percent(NodeId id) const {
+  if (id == context_.self) return kMaxSpeedPercent;
+  const Progress* follower = replicator_.find_follower(id);
+  if (follower == nullptr || !follower->is_active(context_.now)) return 0;
+  const Index vote = follower->get_vote();
+  // One flush ends the wait of all received batches, however many they are.
+  const Acknowledgement& acknowledgement = follower->acknowledgement;
+  const uint64_t unflushed_count =
+      acknowledgement.received_index - std::min(acknowledgement.flushed_index, acknowledgement.received_index);
+  const Sample* due = find_sample(kMinPacedLag + peers_.get_round_trip(id).value_or(Duration()));
+  if (due == nullptr || vote + unflushed_count >= due->end_index) return kMaxSpeedPercent;
+  // It may have been behind since before this mastership.
+  if (vote < samples_.front().end_index) return 0;
+
+  const Sample& earlier = *find_sample(kRateWindow);
+  const auto earlier_vote = earlier.votes.find(id);
+  if (earlier_vote == earlier.votes.end() || earlier_vote->second >= vote) return 0;
+  const uint64_t appended_count = std::max<uint64_t>(samples_.back().end_index - earlier.end_index, 1);
+  const uint64_t rate_percent = (vote - earlier_vote->second) * 100 / appended_count;
+  if (rate_percent < kMinVoterRatePercent) return 0;
+  return std::clamp(rate_percent * 100 / kTargetVoterRatePercent, kMinSpeedPercent, kMaxSpeedPercent);
+}
+
+// After each possible loss, the fastest remaining quorum counts. Voters that are all in one site can only
+// lose single nodes.
+uint64_t VoterPacer::find_speed_percent() const {
+  const Quorum& quorum = context_.get_quorum();
+  const bool loses_sites = quorum.get_memberships().back().spans_two_sites();
+  const auto get_site = [&](NodeId id) -> const std::string& { return quorum.find_member(id)->config.site; };
+  absl::flat_hash_map<NodeId, uint64_t> allowed_percents;
+  for (const NodeId id : quorum.get_voters()) allowed_percents[id] = get_allowed_percent(id);
+  uint64_t speed_percent = kMaxSpeedPercent;
+  for (const NodeId lost_id : quorum.get_voters()) {
+    const Index quorum_percent = quorum.get_voted_index([&](NodeId id) {
+      const bool is_lost = loses_sites ? get_site(id) == get_site(lost_id) : id == lost_id;
+      return Index{is_lost ? 0 : allowed_percents.at(id)};
+    });
+    if (quorum_percent.value != 0) speed_percent = std::min(speed_percent, quorum_percent.value);
+  }
+  return speed_percent;
+}
+
+}  // namespace quorate::consensus
