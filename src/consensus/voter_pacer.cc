@@ -65,10 +65,11 @@ uint64_t VoterPacer::get_allowed_percent(NodeId id) const {
   if (vote < samples_.front().end_index) return 0;
 
   const Sample& earlier = *find_sample(kRateWindow);
-  const auto earlier_vote = earlier.votes.find(id);
-  if (earlier_vote == earlier.votes.end() || earlier_vote->second >= vote) return 0;
+  const Index earlier_vote = earlier.get_vote(id);
+  // The rate of a voter that has just resumed is not known yet.
+  if (due->get_vote(id) >= earlier_vote || earlier_vote >= vote) return 0;
   const uint64_t appended_count = std::max<uint64_t>(samples_.back().end_index - earlier.end_index, 1);
-  const uint64_t rate_percent = (vote - earlier_vote->second) * 100 / appended_count;
+  const uint64_t rate_percent = (vote - earlier_vote) * 100 / appended_count;
   if (rate_percent < kMinVoterRatePercent) return 0;
   return std::clamp(rate_percent * 100 / kTargetVoterRatePercent, kMinSpeedPercent, kMaxSpeedPercent);
 }

@@ -26,6 +26,8 @@ class VoterPacer {
 
  private:
   struct Sample {
+    Index get_vote(NodeId id) const { return votes.contains(id) ? votes.at(id) : Index(); }
+
     TimePoint time;
     Index end_index;
     absl::flat_hash_map<NodeId, Index> votes;

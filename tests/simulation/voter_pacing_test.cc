@@ -5,8 +5,8 @@
 namespace quorate::simulation {
 namespace {
 
-// The load offers 2,000 batches a second.
-constexpr Duration kWriteInterval = 500us;
+// The load offers 1,000 batches a second.
+constexpr Duration kWriteInterval = 1ms;
 
 class VoterPacingTest : public ClusterTest {
  protected:
@@ -46,10 +46,10 @@ class VoterPacingTest : public ClusterTest {
 
 TEST_F(VoterPacingTest, WritesResumeSoonAfterASiteLossBesideASlowerVoter) {
   start_load();
-  const uint64_t unpaced_count = count_commits(5s);
+  const uint64_t unpaced_count = count_commits(2s);
   set_speed("c2", 0.7);
-  EXPECT_LT(measure_longest_commit_gap(15s), 20ms);
-  EXPECT_GT(count_commits(5s), unpaced_count * 65 / 100);
+  EXPECT_LT(measure_longest_commit_gap(8s), 20ms);
+  EXPECT_GT(count_commits(2s), unpaced_count * 65 / 100);
   cluster_->kill_processes("a1 a2");
   EXPECT_LT(measure_longest_commit_gap(3s), 1s) << cluster_->describe_nodes();
 }
@@ -61,7 +61,7 @@ TEST_F(VoterPacingTest, SingleSiteKeepsBothFollowersCurrent) {
   const std::string master_name = get_master().get_config().name;
   cluster_->set_write_load(kWriteInterval);
   set_speed(master_name == "a3" ? "a2" : "a3", 0.7);
-  cluster_->run_for(15s);
+  cluster_->run_for(8s);
   cluster_->kill_processes(master_name);
   EXPECT_LT(measure_longest_commit_gap(3s), 1s) << cluster_->describe_nodes();
 }

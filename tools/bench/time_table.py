@@ -31,6 +31,11 @@ def describe_machine(first: Sample, last: Sample) -> dict[str, str]:
         "CPUs idle": f"{idle + iowait:.2f}",
         "CPUs stolen": f"{steal:.2f}",
         "MB/s to peers": f"{get_increase(first, last, 'quorate_peer_sent_bytes') / seconds / 1e6:.1f}",
+        "reserved CPUs": f"{last['metrics'].get('quorate_reserved_cpus', 0):.0f}",
+        "pages read a second: ahead; blocking": "; ".join(
+            f"{get_increase(first, last, f'quorate_page_reads_total.*{kind}') / seconds:.0f}"
+            for kind in ("ahead", "blocking")
+        ),
         "disk busy": f"{disk['busy_ms'] / 1000 / seconds:.0%}",
     }
     for kind in ("read", "write"):
@@ -68,6 +73,15 @@ def describe_phases(first: Sample, last: Sample) -> dict[str, str]:
     }
 
 
+def describe_stalls(first: Sample, last: Sample) -> dict[str, str]:
+    """Gives the share of the time in which a follower's replay could install nothing, by cause."""
+    seconds = last["time"] - first["time"]
+    return {
+        phase: f"{get_increase(first, last, f'quorate_phase_seconds_sum.phase=.{phase}') / seconds:.1%}"
+        for phase in ("replay_start", "wait_for_prepared")
+    }
+
+
 def print_table(title: str, columns: dict[str, dict[str, str]]) -> None:
     print(f"| {title} | {' | '.join(columns)} |\n|{' --- |' * (len(columns) + 1)}")
     for row in dict.fromkeys(row for column in columns.values() for row in column):
@@ -92,6 +106,7 @@ def main() -> None:
         ("machine", describe_machine),
         ("CPUs by thread: running; waiting for one", describe_threads),
         ("phase, ms: p50; p99", describe_phases),
+        ("share of the time", describe_stalls),
     ):
         print_table(title, {name: describe(*samples) for name, samples in bounds.items()})
 

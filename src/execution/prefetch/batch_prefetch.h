@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/metrics.h"
 #include "execution/prefetch/callback_guard.h"
 #include "execution/replica.h"
 
@@ -21,8 +22,12 @@ class BatchPrefetch {
     const auto priority =
         uses_second_thread ? storage::LoadPriority::kBacklog : storage::LoadPriority::kForeground;
     const storage::LayoutId layout_id = replica.get_layout_id();
-    ticket_ =
-        replica.get_prefetcher().prefetch_batch(batch, layout_id, priority, on_complete.make_callback());
+    ticket_ = replica.get_prefetcher().prefetch_batch(
+        batch, layout_id, priority, [callback = on_complete.make_callback(), started_at = Clock::now()] {
+          static const metrics::Phase phase("batch_load");
+          phase.observe(Clock::now() - started_at);
+          callback();
+        });
     upcoming_ticket_ = replica.get_prefetcher().prefetch_upcoming_pages(batch, layout_id, priority);
   }
 

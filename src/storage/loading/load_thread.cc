@@ -7,6 +7,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/error.h"
 #include "base/metrics.h"
 #include "base/thread.h"
@@ -67,6 +68,7 @@ void LoadThread::stop() {
 
 void LoadThread::run_loop() {
   prctl(PR_SET_TIMERSLACK, 1000UL);
+  request_short_time_slice();
   std::unique_ptr<ReadQueue> queue;  // Its destructor waits for the buffers of `reads_`.
   try {
     queue = file_.open_read_queue(std::reduce(kMaxReadCounts.begin(), kMaxReadCounts.end()));

@@ -41,7 +41,10 @@ class LedgerPages {
 
   storage::PageNumber get_page_number(uint64_t position) const;
   void generate_node(LedgerTree tree, size_t level, uint64_t node_index, storage::PageSpan output) const;
-  size_t encode_row(LedgerTree tree, uint64_t row_index, ComputedUser& user, uint8_t* output) const;
+  // `write_cell` takes a row's index and a buffer, writes the cell without its child, and returns its size.
+  template <typename CellWriter>
+  void write_node(LedgerTree tree, size_t level, uint64_t node_index, const CellWriter& write_cell,
+                  storage::PageSpan output) const;
 
   const storage::PageNumber first_page_;
   const LedgerRows rows_;
