@@ -39,14 +39,15 @@ void VoterPacer::run_timers() {
 
 void VoterPacer::add_sample() {
   Sample& sample = samples_.emplace_back(Sample{context_.now, context_.log.get_end().index});
-  for (const Progress& follower : replicator_.get_followers()) sample.votes[follower.id] = follower.get_vote();
+  for (const Progress& follower : replicator_.get_followers())
+    sample.votes[follower.id] = follower.get_vote();
   while (samples_.size() > 1 && context_.now - samples_[1].time >= kMaxPacedLag) samples_.pop_front();
 }
 
 const VoterPacer::Sample* VoterPacer::find_sample(Duration age) const {
   const auto newest_first = std::views::reverse(samples_);
-  const auto found =
-      std::ranges::find_if(newest_first, [&](const Sample& sample) { return context_.now - sample.time >= age; });
+  const auto found = std::ranges::find_if(
+      newest_first, [&](const Sample& sample) { return context_.now - sample.time >= age; });
   return found == newest_first.end() ? nullptr : &*found;
 }
 
@@ -57,8 +58,8 @@ uint64_t VoterPacer::get_allowed_percent(NodeId id) const {
   const Index vote = follower->get_vote();
   // One flush ends the wait of all received batches, however many they are.
   const Acknowledgement& acknowledgement = follower->acknowledgement;
-  const uint64_t unflushed_count =
-      acknowledgement.received_index - std::min(acknowledgement.flushed_index, acknowledgement.received_index);
+  const uint64_t unflushed_count = acknowledgement.received_index -
+                                   std::min(acknowledgement.flushed_index, acknowledgement.received_index);
   const Sample* due = find_sample(kMinPacedLag + peers_.get_round_trip(id).value_or(Duration()));
   if (due == nullptr || vote + unflushed_count >= due->end_index) return kMaxSpeedPercent;
   // It may have been behind since before this mastership.

@@ -390,7 +390,9 @@ void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
   };
   SnapshotClient& client = optional_client_.emplace(
       rpc_, proposal.source,
-      SnapshotClient::Options{.on_progress = [check_need](uint64_t) { check_need(); }, .accepts_damaged_pages = true, .on_wait = check_need});
+      SnapshotClient::Options{.on_progress = [check_need](uint64_t) { check_need(); },
+                              .accepts_damaged_pages = true,
+                              .on_wait = check_need});
   SnapshotTransfer transfer(
       transfer_parts_, client,
       {.min_index = proposal.min_index, .prefetches_records = true, .on_started = on_started});

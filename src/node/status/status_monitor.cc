@@ -80,8 +80,9 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
 }
 
 void StatusMonitor::sample_consensus(const consensus::Core& core) {
-  static auto& paused_gauge = metrics::get_gauge(
-      "quorate_master_paused_ratio", "Share of the time in which the master pauses for a voter that is behind");
+  static auto& paused_gauge =
+      metrics::get_gauge("quorate_master_paused_ratio",
+                         "Share of the time in which the master pauses for a voter that is behind");
   paused_gauge.Set(core.get_paused_share());
   sample_.role = consensus::get_role_name(core.get_role());
   sample_.wait_reason = core.get_wait_reason();

@@ -134,7 +134,8 @@ class CategoryEntryEncoder {
     user_id_ = user.user_id;
     category_ = offset < larger_count * (small_size + 1) ? offset / (small_size + 1)
                                                          : (offset - larger_count) / small_size;
-    first_row_index_ = user.first_row_index + uint64_t{category_} * small_size + std::min(category_, larger_count);
+    first_row_index_ =
+        user.first_row_index + uint64_t{category_} * small_size + std::min(category_, larger_count);
     row_count_ = user.count_receipts(category_);
     first_amount_ = user.get_amount(0);
     amount_step_ = user.get_amount(1) - first_amount_;
@@ -227,7 +228,9 @@ void LedgerPages::generate_root(LedgerTree tree, PageSpan output) const {
 void LedgerPages::generate_node(LedgerTree tree, size_t level, uint64_t node_index, PageSpan output) const {
   ComputedUser user;
   CategoryEntryEncoder category_entries;
-  const auto write_cells = [&](const auto& write_cell) { write_node(tree, level, node_index, write_cell, output); };
+  const auto write_cells = [&](const auto& write_cell) {
+    write_node(tree, level, node_index, write_cell, output);
+  };
   // Only the size of a receipt takes two bytes.
   switch (tree) {
     case LedgerTree::kReceipts:
@@ -248,7 +251,8 @@ void LedgerPages::generate_node(LedgerTree tree, size_t level, uint64_t node_ind
       });
     case LedgerTree::kSummaryCache:
       return write_cells([&](uint64_t row_index, uint8_t* cell) -> size_t {
-        if (user.user_id != row_index / kCategoryCount + 1) user = rows_.get_user(row_index / kCategoryCount + 1);
+        if (user.user_id != row_index / kCategoryCount + 1)
+          user = rows_.get_user(row_index / kCategoryCount + 1);
         return 1 + (*cell = encode_summary(user, row_index % kCategoryCount, cell + 1));
       });
   }
