@@ -25,4 +25,4 @@ A page that is damaged on every node stops the freeing there, and of all later g
 ## ANALYZE
 
 SQLite's `analysis_limit` reads only the first keys, and still counts the whole tree for a table without an index. So large tables are sampled by evenly spaced leaves, as `pg_relation_size` does.
-The share of neighbors that differ gives the number of distinct keys. A tree's shape can differ between layouts, and statistics decide the order of rows, so the master logs its estimates, and followers read no page.
+The share of neighbors that differ gives the number of distinct keys. My first version took leaves at a fixed stride, and compared keys only within a leaf. It gave 897 rows a value for a true 200. A tree's shape can differ between layouts, and statistics decide the order of rows, so the master logs its estimates, and followers read no page.

@@ -31,19 +31,19 @@ class KeySample {
  public:
   explicit KeySample(size_t column_count) : neighbor_changes_(column_count), all_changes_(column_count) {}
 
-  void add_page(const uint8_t* page, double weight) {
+  void add_page(const SampledPage& sampled) {
+    const auto [page, weight, parent, child_index] = sampled;
     const size_t cell_count = direct::get_cell_count(page);
     if (direct::get_page_type(page) != direct::PageType::kTableInterior)
       row_count_ += weight * static_cast<double>(cell_count);
-    for (size_t index = 0; direct::is_leaf(page) && !all_changes_.empty() && index < cell_count; ++index) {
-      const double pair_weight = index == 0 ? 0 : weight;
-      pair_count_ += pair_weight;
-      for (size_t column = replace_key(direct::get_payload(page, index)); column < all_changes_.size();
-           ++column) {
-        neighbor_changes_[column] += pair_weight;
-        ++all_changes_[column];
-      }
-    }
+    if (!direct::is_leaf(page) || all_changes_.empty()) return;
+    // Values tend to end where leaves do, so the parent's keys on both sides count as neighbors.
+    const bool has_left_key = parent != nullptr && child_index > 0;
+    if (has_left_key) add_key(direct::get_payload(parent, child_index - 1), 0);
+    for (size_t index = 0; index < cell_count; ++index)
+      add_key(direct::get_payload(page, index), index > 0 || has_left_key ? weight : 0);
+    if (parent != nullptr && child_index < direct::get_cell_count(parent))
+      add_key(direct::get_payload(parent, child_index), weight);
   }
 
   std::string format_statistics() const {
@@ -59,21 +59,25 @@ class KeySample {
   }
 
  private:
-  // Returns the first column that differs from the last key's. One in an overflow page counts as different.
-  size_t replace_key(const direct::Payload& payload) {
+  // `weight` is 0 unless the last key is its neighbor. A column in an overflow page counts as different.
+  void add_key(const direct::Payload& payload, double weight) {
     Row key;
     direct::RecordReader reader(payload.local_bytes);
     for (Datum field; key.size() < all_changes_.size() && reader.has_whole_header() && !reader.is_at_end() &&
                       reader.try_read_field(field);)
       key.push_back(copy_datum(field));
-    const size_t column = std::ranges::mismatch(key, last_key_).in1 - key.begin();
+    for (size_t column = std::ranges::mismatch(key, last_key_).in1 - key.begin();
+         column < all_changes_.size(); ++column) {
+      neighbor_changes_[column] += weight;
+      ++all_changes_[column];
+    }
+    pair_count_ += weight;
     last_key_ = std::move(key);
-    return column;
   }
 
   double row_count_ = 0;
   double pair_count_ = 0;
-  std::vector<double> neighbor_changes_;  // Within a leaf, and weighted like `pair_count_`.
+  std::vector<double> neighbor_changes_;  // Weighted like `pair_count_`.
   std::vector<double> all_changes_;
   Row last_key_;
 };
@@ -82,7 +86,7 @@ std::vector<TreeStatistics> sample_table(Connection& connection, const std::stri
   const auto sample = [&](const std::string& name, size_t column_count) {
     KeySample keys(column_count);
     sample_tree(connection.get_pages(), connection.find_root_page(name), name, kMaxSampledLeafCount,
-                [&](const uint8_t* page, double weight) { keys.add_page(page, weight); });
+                [&](const SampledPage& page) { keys.add_page(page); });
     return keys.format_statistics();
   };
   std::vector<TreeStatistics> statistics;

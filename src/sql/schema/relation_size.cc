@@ -47,8 +47,8 @@ int64_t measure_relation(TransactionContext& context, const CatalogRelation& rel
   if (root == 0) return 0;
   double page_count = 0;
   sample_tree(context.connection.get_pages(), root, relation.entry.name, kMaxSampledLeafCount,
-              [&](const uint8_t* page, double weight) {
-                page_count += weight * static_cast<double>(1 + count_overflow_pages(page));
+              [&](const SampledPage& sampled) {
+                page_count += sampled.weight * static_cast<double>(1 + count_overflow_pages(sampled.page));
               });
   return std::llround(page_count) * int64_t{storage::kPageBytes};
 }

@@ -1,5 +1,7 @@
 #include "sql/schema/tree_sample.h"
 
+#include <random>
+
 #include "base/sqlstate.h"
 #include "sql/direct/btree_page.h"
 
@@ -11,21 +13,26 @@ using direct::PageType;
 constexpr int kMaxDepth = 20;
 
 void sample_subtree(storage::PageTransaction& pages, storage::PageNumber number, size_t max_leaf_count,
-                    int depth, double weight, SampledPageVisitor visitor) {
+                    int depth, SampledPage sampled, std::mt19937& random, SampledPageVisitor visitor) {
   storage::PageBytes buffer;
   pages.read_page(number, buffer);
   const auto* page = reinterpret_cast<const uint8_t*>(buffer.data());
   const PageType type = direct::get_page_type(page);
   direct::check_page(page, type == PageType::kTableInterior || type == PageType::kTableLeaf,
                      /*is_root=*/depth == 0);
-  visitor(page, weight);
+  sampled.page = page;
+  visitor(sampled);
   if (direct::is_leaf(type) || depth == kMaxDepth) return;
   const size_t child_count = direct::get_cell_count(page) + 1;
   const size_t sample_count = std::min(child_count, max_leaf_count);
+  const double weight = sampled.weight * static_cast<double>(child_count) / static_cast<double>(sample_count);
   for (size_t index = 0; index < sample_count; ++index) {
-    sample_subtree(pages, direct::get_child(page, (2 * index + 1) * child_count / (2 * sample_count)),
-                   max_leaf_count / sample_count, depth + 1,
-                   weight * static_cast<double>(child_count) / static_cast<double>(sample_count), visitor);
+    const size_t begin = index * child_count / sample_count;
+    const size_t end = (index + 1) * child_count / sample_count;
+    // A fixed stride could match a period of the keys.
+    const size_t child_index = begin + random() % (end - begin);
+    sample_subtree(pages, direct::get_child(page, child_index), max_leaf_count / sample_count, depth + 1,
+                   {.weight = weight, .parent = page, .child_index = child_index}, random, visitor);
   }
 }
 
@@ -33,8 +40,9 @@ void sample_subtree(storage::PageTransaction& pages, storage::PageNumber number,
 
 void sample_tree(storage::PageTransaction& pages, storage::PageNumber root, const std::string& relation,
                  size_t max_leaf_count, SampledPageVisitor visitor) {
+  std::mt19937 random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): an unchanged tree gives the same sample.
   try {
-    sample_subtree(pages, root, max_leaf_count, /*depth=*/0, /*weight=*/1, visitor);
+    sample_subtree(pages, root, max_leaf_count, /*depth=*/0, {}, random, visitor);
   } catch (const direct::Fallback&) {
     throw SqlException(sqlstate::kDataCorrupted, "a page of the relation " + relation + " is malformed");
   }
