@@ -61,3 +61,26 @@ These were found by reading and calculation. Their gains were not measured separ
   reports every 10 ms once it has executed for 50 ms. A dead one stops reporting, and a slow one gets at most 6 T.
 - **Deferral.** A job of over 50 ms whose attempt is stale waits 20 T, at most 10 s, before it reserves. Writers join it meanwhile. By calculation a chain of
   300 ms rebuilds stops its account for 6% of the time instead of 22%.
+
+## A signal instead of an estimate
+
+The master used to guess when followers were ready: after 125% of its own time, extended to 600% by reports of "still executing" that expired. Silence meant "finished", which is also what a restarted
+follower says. That left a known stall, seven constants, and tests that raced a query over millions of rows.
+
+Now a follower reports the announcements that it has executed, at once and then every 10 ms, and the master waits for a quorum of reports without a limit of its own. It costs a round trip.
+
+A wait without a limit needs every follower's attempt to end. One on the wrong snapshot may not, and the estimate had hidden that.
+
+- An announcement can precede the master's valid attempt. If anything that this attempt read was written in between, the master announces it anew.
+- An older task may write what a waiting one has read. So each such entry makes the waiting tasks validate again.
+- A follower that gives up, for lack of memory or for a checkpoint, reports that too. It then executes the entry in log order, as it did before.
+
+**A quorum alone is not enough.** The clients of a slower node would wait for the rest of its execution. So reachable nodes get one execution time more, which ends as soon as they have all reported.
+
+**Repeats.** A report names the log index of the announcement's first copy, and so does each later copy. So repeating is harmless, and needs no limit. Rejected: asking each follower whether it still has the attempt, which needs
+a second message type, and an announcement anyway.
+
+**One budget.** `WorkDone` decides what is long, and its 3 ms are also the time from which a task reserves early and is announced. Three rules remain beside it, each about whether an announcement pays:
+an idle master, a step of a long change, and work that takes longer to send than to execute.
+
+The simulator's follower takes 0.5 to 10 times the master's time and restarts, and every installed task must have a finished, current preparation. The cluster tests stop the followers' threads at a sort's temporary file.

@@ -10,4 +10,4 @@ execution times it got 40003, committed, and stopped all commits for 5 to 9 s.
 **Fix.** The worker checks for an interruption after the wait, and fails the command with 57014. The failure's entry ends the followers' preparation.
 Cost: `statement_timeout` must cover the wait, so at least 2.25 execution times.
 
-**Test.** `test_cancelled_command_does_not_commit_after_its_announcement` in tests/cluster/test_waiting_commands.py.
+**Test.** `test_cancelled_command_does_not_commit_after_its_announcement` in tests/cluster/test_long_commands.py.

@@ -25,6 +25,7 @@ Cost: one store for each entry, and, only while the history overflows, one bit f
 
 **Rejected.** The master's map of the read set. A follower knows that set only when its attempt ends, after the overflow.
 
-**Limit.** Overlapping long tasks share the bits. If both outlast the history, a page that was written between their starts, and whose slot is written later, still counts as a conflict for the second (by reading).
+**Overlapping tasks.** They first shared the bits, so a page that was written between their starts counted as a conflict for the second. Now the start of each task that outlasts the history begins
+a new bitmap, and a validation reads only those with writes after its snapshot. Test: `ConflictTable.OverlappingWatchesHaveNoFalseConflictPastTheHistory`.
 
 **Tests.** `ConflictTable.UnwrittenPageHasNoConflictPastTheHistory`, and `ConflictTable.NeverHidesAWriteAcrossOverflowsAndDiscards` for safety.

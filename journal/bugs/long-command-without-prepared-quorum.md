@@ -14,8 +14,8 @@ Found by an independent tester of the storage layer (a model). In both cases, th
 
 - Symptom: Both followers restarted after the announcement of a job of 12 s. Writes then stopped for 14 s.
 - Cause: A restart loses the prepared attempt, and the master took a follower's silence to mean that it had finished.
-- Fix: The master announces the work again if the voters whose links have lasted since the announcement are no quorum.
-- Cost: Broken links without a restart also begin the wait again. The master checks its links every 20 ms.
-- Limits: It repeats an announcement at most four times, so that the work commits, and only if twice the execution time remains until the deadline.
-  It does not learn of a preparation that failed for lack of memory (by reading; not reproduced).
-- Test: `test_job_is_announced_again_after_its_followers_restart`.
+- First fix: The master announced the work again if the voters whose links had lasted since the announcement were no quorum. Each copy restarted the followers' attempts, so it did that at most four
+  times, and only if twice the execution time remained until the deadline. Past those limits the stall remained.
+- Fix: The master [waits for a quorum of reports](../long-commands.md#a-signal-instead-of-an-estimate), and a copy restarts nothing.
+- Limit: A preparation that fails, as for lack of memory, is reported like a finished one.
+- Tests: `test_restarted_follower_gets_the_announcement_again`, and `LongTaskTest.EveryNewConnectionRepeatsTheAnnouncementEvenNearTheDeadline`.

@@ -8,4 +8,4 @@
 
 **Fix.** One scan, every 20 ms, resumes both kinds, which then fail. It costs a visit of each parked task. A command that waits for `JobThrottle` is not covered.
 
-**Tests.** `test_write_to_reserved_table_stops_at_its_timeout` in tests/cluster/test_waiting_commands.py, and `LongTaskTest.ParkedTaskResumesAtItsDeadlineOrCancellation`.
+**Tests.** `test_write_to_reserved_table_stops_at_its_timeout` in tests/cluster/test_long_commands.py, and `LongTaskTest.ParkedTaskResumesAtItsDeadlineOrCancellation`.

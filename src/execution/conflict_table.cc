@@ -31,7 +31,9 @@ bool ConflictTable::may_be_written_after(Resource resource, Index index) const {
   };
   if (visit_writes(resource, index, stop_at_write)) return false;
   if (is_in_history || !is_page(resource) || index < last_forgotten_index_) return true;
-  return resource < evicted_pages_.size() && evicted_pages_[resource];
+  return std::ranges::any_of(evictions_, [&](const Evictions& evictions) {
+    return evictions.last_index > index && resource < evictions.pages.size() && evictions.pages[resource];
+  });
 }
 
 void ConflictTable::track_writes(std::shared_ptr<TrackedWrites>& tracked_writes,
@@ -115,22 +117,38 @@ void ConflictTable::record_history(std::span<const Resource> resources,
 void ConflictTable::trim_history() {
   const uint64_t oldest_position = oldest_watched_position_.load(std::memory_order_relaxed);
   while (!history_.empty()) {
-    const bool is_watched = end_position_ - history_.size() >= oldest_position;
+    const uint64_t front_position = end_position_ - history_.size();
+    const bool is_watched = front_position >= oldest_position;
     if (is_watched && history_.size() <= max_history_count_) return;
     const Index front_index = history_.front().index;
-    if (!is_watched) forget_writes_through(front_index);
+    Evictions* evictions = is_watched ? &open_evictions(front_position) : nullptr;
+    if (evictions == nullptr) forget_writes_through(front_index);
     for (; !history_.empty() && history_.front().index == front_index; history_.pop_front()) {
       const Resource resource = history_.front().resource;
-      if (!is_watched || !is_page(resource)) continue;
-      if (resource >= evicted_pages_.size()) evicted_pages_.resize(resource + 1);
-      evicted_pages_[resource] = true;
+      if (evictions == nullptr || !is_page(resource)) continue;
+      if (resource >= evictions->pages.size()) evictions->pages.resize(resource + 1);
+      evictions->pages[resource] = true;
+      evictions->last_index = front_index;
     }
   }
 }
 
+ConflictTable::Evictions& ConflictTable::open_evictions(uint64_t position) {
+  const std::lock_guard lock(watch_mutex_);
+  while (evictions_.size() > 1 && evictions_[1].start_position <= oldest_watched_position_) {
+    last_forgotten_index_ = std::max(last_forgotten_index_, evictions_.front().last_index);
+    evictions_.erase(evictions_.begin());
+  }
+  const auto later_watch = watched_positions_.upper_bound(position);
+  const uint64_t start_position = later_watch == watched_positions_.begin() ? 0 : *std::prev(later_watch);
+  if (evictions_.empty() || evictions_.back().start_position < start_position)
+    evictions_.push_back({start_position});
+  return evictions_.back();
+}
+
 void ConflictTable::forget_writes_through(Index index) {
   last_forgotten_index_ = index;
-  evicted_pages_ = std::vector<bool>();
+  evictions_.clear();
 }
 
 void ConflictTable::discard_after(Index index) {

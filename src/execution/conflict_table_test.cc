@@ -83,7 +83,6 @@ TEST(ConflictTable, UnwrittenPageHasNoConflictPastTheHistory) {
   }
 }
 
-// A known issue: see journal/bugs/long-command-false-conflicts.md.
 TEST(ConflictTable, OverlappingWatchesHaveNoFalseConflictPastTheHistory) {
   ConflictTable table(kKiB);
   Index index;
@@ -94,8 +93,8 @@ TEST(ConflictTable, OverlappingWatchesHaveNoFalseConflictPastTheHistory) {
   const ConflictTable::Watch second_watch(table);
   const Index snapshot_index = index;
   for (int count = 0; count < 1000; ++count) table.record_writes(write_set, {}, ++index);
-  ASSERT_TRUE(table.has_write_after(read_set, snapshot_index)) << "the bug is fixed: expect no conflict";
-  GTEST_SKIP() << "EXPECTED FAILURE: a page without a write after the snapshot has a conflict";
+  EXPECT_FALSE(table.has_write_after(read_set, snapshot_index));
+  EXPECT_TRUE(table.has_write_after(read_set, Index{}));
 }
 
 TEST(ConflictTable, FollowsPageSplits) {

@@ -22,7 +22,7 @@ Engine::Engine(FileSystem& file_system, Options options)
       replayer_(replica_, crashes_, origin_,
                 {[this](ExecutedBatch executed) { push_event(Replayed{std::move(executed)}); },
                  [this](Replayer::Refusal refusal) { push_event(std::move(refusal)); },
-                 options_.salvage ? options_.salvage->on_difference : nullptr}) {
+                 options_.salvage ? options_.salvage->on_difference : nullptr, [this] { push_event(Prepared{}); }}) {
   if (options_.warms_cache)
     cache_warmer_.emplace(file_system, options_.directory / kPagesDirectoryName, replica_.get_pages());
 }
@@ -83,7 +83,6 @@ Master& Engine::open_master(Term term) {
   master_ = std::make_unique<Master>(
       replica_, crashes_,
       Master::Options{term, origin_, irreproducible_commands_, [this] { return get_expiry_time_ms(); },
-                      [this] { return has_followers_.load(); },
                       [this](ExecutedBatch sealed) { push_event(Sealed{std::move(sealed)}); }});
   return *master_;
 }

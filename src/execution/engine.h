@@ -18,7 +18,9 @@ class Engine {
   struct Sealed : ExecutedBatch {};
   // A batch from replay has been reproduced.
   struct Replayed : ExecutedBatch {};
-  using Event = std::variant<Sealed, Replayed, Replayer::Refusal>;
+  // list_finished_preparations has a new element.
+  struct Prepared {};
+  using Event = std::variant<Sealed, Replayed, Replayer::Refusal, Prepared>;
 
   // For the copy of a stopped node whose log cannot be reproduced. See Replayer::Handlers::on_difference.
   struct Salvage {
@@ -53,9 +55,11 @@ class Engine {
   void replay(Batch batch) { replayer_.push(std::move(batch)); }
   size_t get_queued_bytes() const { return replayer_.get_queued_bytes(); }
   bool is_refusing() const { return replayer_.is_refusing(); }
-  // The announced commands that have been executing here for a while. Report them to the master about every
-  // 10 ms, and it waits for them.
-  std::vector<CommandId> list_slow_preparations() const { return replayer_.list_slow_preparations(); }
+  // The announcements of `term` whose work this node has executed, or has given up on, and whose entries have
+  // not yet been installed. The master waits for a quorum of such reports.
+  std::vector<Index> list_finished_preparations(Term term) const {
+    return replayer_.list_finished_preparations(term);
+  }
   // Ends any mastership, and drops what lies after `index`. Events from before may still be taken.
   void discard_after(Index index);
   // Ends any mastership, and suspends replay until discard_after. Never waits: repeat it until it returns
@@ -71,8 +75,6 @@ class Engine {
   void mark_irreproducible(CommandId command);
   // Request IDs expire by the earlier of this time and the master's clock.
   void set_quorum_time_ms(int64_t time_ms) { quorum_time_ms_ = time_ms; }
-  // Whether the cluster has another member, for which a master must announce long tasks.
-  void set_has_followers(bool has_followers) { has_followers_ = has_followers; }
   Master* find_master() { return master_.get(); }
 
   // The longest that a worker or a checkpoint has now been waiting for the disk. A checkpoint
@@ -92,7 +94,6 @@ class Engine {
   const OriginId origin_;
   Mailbox<Event> events_;
   std::atomic<int64_t> quorum_time_ms_ = 0;
-  std::atomic<bool> has_followers_ = true;
   std::mutex master_mutex_;  // The apply thread uses the next two.
   std::set<CommandId> irreproducible_commands_;
   std::unique_ptr<Master> master_;

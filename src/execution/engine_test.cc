@@ -86,6 +86,8 @@ class EngineTest : public testing::Test {
       for (Engine::Event& event : follower_->take_events()) {
         if (const auto* refusal = std::get_if<Replayer::Refusal>(&event)) {
           refused_index_ = refusal->index;
+        } else if (std::holds_alternative<Engine::Prepared>(event)) {
+          publish_preparation_status();
         } else if (is_committing_) {
           commit_index_ = std::get<Engine::Replayed>(event).batch.last_index;
         }
@@ -94,6 +96,14 @@ class EngineTest : public testing::Test {
       follower_->get_replica().set_commit_index(commit_index_);
       std::this_thread::sleep_for(std::chrono::microseconds(200));
     }
+  }
+
+  // From the first call on, the master sequences an announced command only after the follower's report.
+  void publish_preparation_status() {
+    PreparationStatus status{.has_followers = true, .unreported_readiness = Readiness::kNoQuorum};
+    for (const Index index : follower_->list_finished_preparations(term_))
+      status.readiness_by_announcement[index] = Readiness::kAllReachableNodes;
+    if (Master* master = master_->find_master()) master->set_preparation_status(status);
   }
 
   void forward_batch(Engine::Sealed& sealed) {
@@ -413,6 +423,7 @@ TEST_F(EngineTest, RunawayCommandDelaysNoOtherAndCanBeCancelled) {
 }
 
 TEST_F(EngineTest, FollowerExecutesALongCommandAheadAlthoughItsRowIsBusy) {
+  publish_preparation_status();
   const double prepared_count = get_prepared_count();
   int64_t credit_count = 0;
   for (int round = 0; round < kMaxRoundCount && get_prepared_count() == prepared_count; ++round) {
@@ -427,6 +438,7 @@ TEST_F(EngineTest, FollowerExecutesALongCommandAheadAlthoughItsRowIsBusy) {
 }
 
 TEST_F(EngineTest, AnnouncedCommandLeavesNoTraceAfterAChangeOfMaster) {
+  publish_preparation_status();
   const double announcement_count = get_announcement_count();
   const auto is_announced = [&] { return get_announcement_count() > announcement_count; };
   for (int round = 0; round < kMaxRoundCount && !is_announced(); ++round) {
@@ -448,8 +460,30 @@ TEST_F(EngineTest, FollowerAbandonsAnEndlessPreparationOnAStaleSnapshot) {
   const std::vector<Entry> entries = sequence_without_follower({"CALL credit(1)", kBalanceDependentQuery});
   const std::string announcement = encode(Work(Announce{entries[1].id, entries[1].work}));
   wait_for_installation(replay_entries({{kAnnouncementId, announcement, entries[1].inputs}}));
-  run_until([&] { return !follower_->list_slow_preparations().empty(); });
+  const auto& queued_count =
+      metrics::get_gauge("quorate_queued_preparations", "Announced commands that wait for a thread");
+  run_until([&] {
+    follower_->poll();
+    return queued_count.Value() == 0;
+  });
+  EXPECT_TRUE(follower_->list_finished_preparations(term_).empty());
   wait_for_installation(replay_entries(entries));
+}
+
+TEST_F(EngineTest, RepeatedAnnouncementIsReportedUnderItsFirstIndex) {
+  const std::vector<Entry> entries = sequence_without_follower({"CALL credit(1)"});
+  const Index lost_index{2};
+  const std::string announcement = encode(Work(Announce{entries[0].id, entries[0].work, lost_index}));
+  const double prepared_count = get_prepared_count();
+  for (int copy_count = 0; copy_count < 2; ++copy_count) {
+    wait_for_installation(replay_entries({{kAnnouncementId, announcement, entries[0].inputs}}));
+    run_until([&] { return !follower_->list_finished_preparations(term_).empty(); });
+    EXPECT_EQ(follower_->list_finished_preparations(term_), std::vector{lost_index});
+  }
+  EXPECT_TRUE(follower_->list_finished_preparations(Term{term_.value + 1}).empty());
+  wait_for_installation(replay_entries(entries));
+  EXPECT_EQ(get_prepared_count(), prepared_count + 1);
+  run_until([&] { return follower_->list_finished_preparations(term_).empty(); });
 }
 
 TEST_F(EngineTest, EntryWithADistantDependencyDoesNotRunOnAStaleSnapshot) {

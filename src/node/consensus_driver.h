@@ -86,6 +86,7 @@ class ConsensusDriver {
   void handle_event(execution::Engine::Sealed& sealed);
   void handle_event(execution::Engine::Replayed& replayed);
   void handle_event(const execution::Replayer::Refusal& refusal);
+  void handle_event(execution::Engine::Prepared) {}  // WriteRouter reports it.
 
   void perform_action(const consensus::TruncateLog& action);
   void perform_action(const consensus::WriteBatch& action);

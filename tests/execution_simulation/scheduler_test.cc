@@ -87,6 +87,11 @@ class ExecutionSimulation {
     std::vector<Resource> read_set;
     LogEntry entry;
   };
+  struct Preparation {
+    Index first_index;
+    Index snapshot_index;
+    bool is_finished = false;
+  };
   using WorkerHandle = std::list<Worker>::iterator;
 
   static Resource make_request_resource(uint64_t id) { return execution::kRecordResourceBit | id; }
@@ -139,6 +144,9 @@ class ExecutionSimulation {
     }
     conflicts_.discard_after(get_installed_index());
     scheduler_.emplace(conflicts_, TaskScheduler::Options{workload_.max_queued_bytes, kMaxConcurrency});
+    follower_preparations_.clear();
+    preparation_status_ = {.has_followers = true, .unreported_readiness = execution::Readiness::kNoQuorum};
+    scheduler_->set_preparation_status(preparation_status_);
     commit_entries(log_.size());
     for (const auto& [number, command] : outstanding_) submit_command(number);
   }
@@ -155,6 +163,12 @@ class ExecutionSimulation {
     if (clock_.draw_chance(0.005)) {
       ++event_counts["change of master"];
       open_master();
+    } else if (clock_.draw_chance(0.01)) {
+      ++event_counts["restart of the follower"];
+      follower_preparations_.clear();
+      preparation_status_.readiness_by_announcement.clear();
+      ++preparation_status_.connection_count;
+      scheduler_->set_preparation_status(preparation_status_);
     } else if (clock_.draw_chance(0.05)) {
       const uint64_t connection_id = clock_.draw_index(workload_.connection_count);
       scheduler_->cancel({connection_id % 5 + 1}, connection_id);
@@ -189,10 +203,48 @@ class ExecutionSimulation {
     }
   }
 
+  // The follower, which every quorum needs, takes up to ten times as long as the master.
   void announce_if_needed(Worker& worker) {
-    if (!std::exchange(worker.run.must_announce, false)) return;
+    if (!worker.run.must_announce) return;
     ++event_counts["announcement"];
     log_.emplace_back();
+    scheduler_->record_announcement(worker.run, get_installed_index(), clock_.get_time());
+    const execution::LongTask& long_task = *worker.run.task.long_task;
+    const Index index = long_task.announcement_index;
+    const uint64_t number = worker.run.task.id.number;
+    if (follower_preparations_[number].first_index == index) return;
+    preparation_status_.readiness_by_announcement.erase(follower_preparations_[number].first_index);
+    follower_preparations_[number] = {index, get_installed_index()};
+    schedule_in_term(clock_.draw_duration(long_task.execution_time / 2, long_task.execution_time * 10),
+                     [=, this, snapshot_index = get_installed_index()] {
+                       const auto found = follower_preparations_.find(number);
+                       if (found == follower_preparations_.end() || found->second.snapshot_index != snapshot_index)
+                         return;
+                       found->second.is_finished = true;
+                       preparation_status_.readiness_by_announcement[index] =
+                           execution::Readiness::kAllReachableNodes;
+                       scheduler_->set_preparation_status(preparation_status_);
+                     });
+  }
+
+  void wait_for_followers(WorkerHandle worker, Duration execution_time) {
+    announce_if_needed(*worker);
+    if (!scheduler_->poll_followers(worker->run, clock_.get_time()))
+      return schedule_in_term(1ms, [=, this] { wait_for_followers(worker, execution_time); });
+    if (worker->run.lane.is_interrupted(clock_.get_time())) return fail_attempt(worker, sqlstate::kQueryCanceled);
+    finish_attempt(worker, execution_time);
+  }
+
+  // Otherwise the follower would execute the entry in log order, and every later commit would wait.
+  void expect_valid_preparation(const Worker& worker) {
+    const execution::Task& task = worker.run.task;
+    if (!task.long_task || !task.long_task->inputs) return;
+    const Preparation preparation = follower_preparations_[task.id.number];
+    EXPECT_TRUE(preparation.is_finished) << "command " << task.id.number << " has no prepared quorum";
+    EXPECT_FALSE(conflicts_.has_write_after(worker.read_set, preparation.snapshot_index))
+        << "command " << task.id.number << " has a stale preparation";
+    follower_preparations_.erase(task.id.number);
+    preparation_status_.readiness_by_announcement.erase(preparation.first_index);
   }
 
   void start_attempt(WorkerHandle worker) {
@@ -260,11 +312,7 @@ class ExecutionSimulation {
 
   void perform_action(WorkerHandle worker, Action action, Duration execution_time) {
     if (action == Action::kExecute) return start_attempt(worker);
-    if (action == Action::kWaitForFollowers) {
-      announce_if_needed(*worker);
-      return schedule_in_term(scheduler_->get_wait_end(worker->run) - clock_.get_time(),
-                              [=, this] { finish_attempt(worker, execution_time); });
-    }
+    if (action == Action::kWaitForFollowers) return wait_for_followers(worker, execution_time);
     if (action == Action::kInstall) {
       install_attempt(*worker);
     } else {
@@ -274,6 +322,7 @@ class ExecutionSimulation {
   }
 
   void install_attempt(Worker& worker) {
+    expect_valid_preparation(worker);
     for (const auto& [resource, value] : worker.read_values)
       EXPECT_EQ(values_[resource], value) << "command " << worker.entry.number << " is not serializable";
     for (const Resource resource : worker.entry.write_set) ++values_[resource];
@@ -297,6 +346,9 @@ class ExecutionSimulation {
   std::vector<LogEntry> log_;  // An announcement has number 0.
   size_t committed_count_ = 0;
 
+  std::map<uint64_t, Preparation> follower_preparations_;  // By command number.
+  execution::PreparationStatus preparation_status_;
+
   uint64_t term_ = 0;
   execution::ConflictTable conflicts_{16 * kMiB};
   std::optional<TaskScheduler> scheduler_;
@@ -308,7 +360,7 @@ class ExecutionSimulationTest : public testing::TestWithParam<int> {};
 TEST_P(ExecutionSimulationTest, EveryCommandGetsOneEntryAndTakesEffectAtMostOnceUnderFaults) {
   ExecutionSimulation simulation(GetParam(), {.has_faults = true});
   simulation.run(3s);
-  for (const char* event : {"success", "change of master", "announcement", "stop", sqlstate::kQueryCanceled})
+  for (const char* event : {"success", "change of master", "restart of the follower", "announcement", "stop", sqlstate::kQueryCanceled})
     EXPECT_GT(simulation.event_counts[event], 0) << event;
 }
 

@@ -10,8 +10,6 @@ namespace quorate::execution {
 namespace {
 
 constexpr Duration kPausePollInterval = std::chrono::milliseconds(1);
-// A report makes the master wait for a round trip more, which shorter work is not worth.
-constexpr Duration kSlowPreparationDuration = std::chrono::milliseconds(50);
 // Each validation of a running attempt visits its whole read set.
 constexpr Duration kValidationInterval = std::chrono::milliseconds(100);
 
@@ -22,6 +20,7 @@ struct Preparer::Preparation {
   SharedBytes buffer;  // Backs the views.
   std::string_view work;
   std::string_view inputs;
+  Index first_index;  // Of the announcement's first copy, which names it in reports.
   LogPosition position;                            // Of the announcement.
   std::optional<std::string_view> reserved_pages;  // See replay_work.
   std::atomic<bool> is_cancelled = false;
@@ -30,32 +29,39 @@ struct Preparer::Preparation {
   TimePoint next_validation_at;  // Owned by the executing thread.
 
   // Guarded by the preparer's mutex.
+  bool is_running = false;
   std::optional<ConflictTable::Watch> watch;
   std::unique_ptr<Attempt> attempt;
 };
 
-Preparer::Preparer(Replica& replica, const CrashHistory& crashes)
+Preparer::Preparer(Replica& replica, const CrashHistory& crashes, std::function<void()> on_finished)
     : replica_(replica),
       crashes_(crashes),
+      on_finished_(std::move(on_finished)),
       workers_({.thread_name = "prepare",
                 .max_thread_count = CommandQueue::kMaxRunningCount,
                 .concurrency = get_default_concurrency(),
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return queued_count_.load(); }}) {}
 
-std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term term,
+std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(LogPosition first_position,
                                                                             const DecodedPayload& payload) {
-  if (std::exchange(term_, term) != term) cancel_unmatched();  // The new master starts its tasks afresh.
+  // A new master starts its tasks afresh.
+  if (std::exchange(term_, first_position.term) != first_position.term) cancel_unmatched();
   std::vector<std::shared_ptr<Preparation>> preparations;
   for (size_t offset = 0; offset < payload.entries.size(); ++offset) {
     const Entry& entry = payload.entries[offset];
     std::shared_ptr<Preparation> preparation;
     if (entry.id == kAnnouncementId) {
       const auto announce = std::get<Announce>(decode<Work>(entry.work));
-      preparation = std::make_shared<Preparation>(announce.id, payload.buffer, announce.work, entry.inputs);
-      if (const auto earlier = std::exchange(unmatched_[announce.id], preparation)) {
-        earlier->is_cancelled = true;
-      }
+      const Index first_index =
+          announce.repeated_index == Index{} ? first_position.index + offset : announce.repeated_index;
+      std::shared_ptr<Preparation>& current = unmatched_[announce.id];
+      if (current && current->first_index == first_index) continue;
+      if (current) current->is_cancelled = true;
+      current =
+          std::make_shared<Preparation>(announce.id, payload.buffer, announce.work, entry.inputs, first_index);
+      preparation = current;
     } else if (const auto announced = unmatched_.extract(entry.id)) {
       preparation = announced.mapped();
       if (preparation->work != entry.work || preparation->inputs != entry.inputs) {
@@ -71,7 +77,6 @@ std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term
 
 void Preparer::start(const std::shared_ptr<Preparation>& preparation, LogPosition position,
                      std::optional<std::string_view> reserved_pages) {
-  if (crashes_.count_crashes(CrashHistory::make_announcement_key(preparation->id)) > 0) return;
   preparation->position = position;
   preparation->reserved_pages = reserved_pages;
   {
@@ -94,7 +99,7 @@ std::unique_ptr<Attempt> Preparer::take_valid_attempt(Preparation& preparation,
   std::unique_lock lock(mutex_);
   preparation.is_awaited = true;
   const absl::Cleanup end_wait = [&] { preparation.is_awaited = false; };
-  while (start_times_.contains(&preparation)) {
+  while (preparation.is_running) {
     if (calling_pool.is_paused()) throw AttemptAbandoned();
     finished_.wait_for(lock, kPausePollInterval);
   }
@@ -121,13 +126,14 @@ void Preparer::poll() {
   if (queued_count_ > 0) workers_.wake_workers();
 }
 
-std::vector<CommandId> Preparer::list_slow_preparations() const {
-  std::vector<CommandId> ids;
+std::vector<Index> Preparer::list_finished(Term term) const {
+  std::vector<Index> indexes;
   const std::lock_guard lock(mutex_);
-  for (const auto& [preparation, started_at] : start_times_) {
-    if (Clock::now() - started_at >= kSlowPreparationDuration) ids.push_back(preparation->id);
+  for (const FinishedPreparation& finished : finished_preparations_) {
+    if (finished.position.term == term && !finished.preparation.expired())
+      indexes.push_back(finished.position.index);
   }
-  return ids;
+  return indexes;
 }
 
 void Preparer::cancel_unmatched() {
@@ -142,18 +148,24 @@ bool Preparer::run_task() {
   queue_.pop_front();
   --queued_count_;
   if (!preparation || preparation->is_cancelled) return true;
-  start_times_.emplace(preparation.get(), Clock::now());
+  preparation->is_running = true;
   lock.unlock();
   std::unique_ptr<Attempt> attempt = execute_preparation(*preparation);
   lock.lock();
   preparation->attempt = std::move(attempt);
-  start_times_.erase(preparation.get());
+  preparation->is_running = false;
+  // One without an attempt is reported too, or the master would wait for what this node will not do.
+  std::erase_if(finished_preparations_, [](const auto& finished) { return finished.preparation.expired(); });
+  finished_preparations_.push_back({{preparation->first_index, preparation->position.term}, preparation});
   finished_.notify_all();
+  lock.unlock();
+  on_finished_();
   return true;
 }
 
 // No master has finished the work on this snapshot, so the master's memory limits apply.
 std::unique_ptr<Attempt> Preparer::execute_preparation(Preparation& preparation) {
+  if (crashes_.count_crashes(CrashHistory::make_announcement_key(preparation.id)) > 0) return nullptr;
   std::optional<ReplayingEnvironment> environment;
   const auto check_interrupt = [&] {
     // The checkpoint would wait for this attempt's snapshot.

@@ -17,11 +17,12 @@ class Preparer {
  public:
   struct Preparation;
 
-  Preparer(Replica& replica, const CrashHistory& crashes);
+  // `on_finished` is called on any thread when list_finished has a new element.
+  Preparer(Replica& replica, const CrashHistory& crashes, std::function<void()> on_finished);
 
   // Takes each batch in log order. Returns for each entry the preparation that it announces or can use, or
   // null. The vector is empty if all would be null.
-  std::vector<std::shared_ptr<Preparation>> match_entries(Term term, const DecodedPayload& payload);
+  std::vector<std::shared_ptr<Preparation>> match_entries(LogPosition first_position, const DecodedPayload& payload);
   // Call when the announcement at `position` is installed.
   void start(const std::shared_ptr<Preparation>& preparation, LogPosition position,
              std::optional<std::string_view> reserved_pages);
@@ -35,9 +36,14 @@ class Preparer {
   // Call about every millisecond.
   void poll();
   // See Engine.
-  std::vector<CommandId> list_slow_preparations() const;
+  std::vector<Index> list_finished(Term term) const;
 
  private:
+  struct FinishedPreparation {
+    LogPosition position;  // Of the announcement's first copy.
+    std::weak_ptr<Preparation> preparation;
+  };
+
   void cancel_unmatched();
   bool run_task();
   std::unique_ptr<Attempt> execute_preparation(Preparation& preparation);
@@ -45,13 +51,14 @@ class Preparer {
 
   Replica& replica_;
   const CrashHistory& crashes_;
+  const std::function<void()> on_finished_;
   Term term_;
   std::map<CommandId, std::shared_ptr<Preparation>> unmatched_;
 
   mutable std::mutex mutex_;
   std::condition_variable finished_;
   std::deque<std::weak_ptr<Preparation>> queue_;
-  std::map<const Preparation*, TimePoint> start_times_;  // Of those that are running.
+  std::vector<FinishedPreparation> finished_preparations_;
   std::atomic<size_t> queued_count_ = 0;
 
   WorkerPool workers_;

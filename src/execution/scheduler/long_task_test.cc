@@ -12,9 +12,12 @@ using std::chrono::seconds;
 
 constexpr Resource kRootPage = 10;
 constexpr Resource kOtherPage = 500;
+constexpr Index kAnnouncementIndex{7};
 constexpr Resource kSlotPeriod = Resource{1} << 20;
 
 struct LongTaskTest : testing::Test {
+  LongTaskTest() { scheduler.set_preparation_status(status); }
+
   TaskScheduler::Run start_command(uint64_t number, TimePoint deadline = TimePoint::max()) {
     scheduler.submit({.id = {{1}, number},
                       .connection_id = number,
@@ -40,10 +43,24 @@ struct LongTaskTest : testing::Test {
                                     now);
   }
 
-  bool has_followers = true;
+  // Returns a command of one second that waits for followers after its announcement.
+  TaskScheduler::Run start_announced_command(TimePoint deadline = TimePoint::max()) {
+    TaskScheduler::Run run = start_long_command();
+    run.task.deadline = deadline;
+    EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+    EXPECT_TRUE(run.must_announce);
+    scheduler.record_announcement(run, kAnnouncementIndex, now);
+    return run;
+  }
+
+  void report_readiness(Readiness readiness, Index announcement_index = kAnnouncementIndex) {
+    status.readiness_by_announcement[announcement_index] = readiness;
+    scheduler.set_preparation_status(status);
+  }
+
+  PreparationStatus status{.has_followers = true, .unreported_readiness = Readiness::kNoQuorum};
   ConflictTable conflicts{kKiB};
-  TaskScheduler scheduler{conflicts,
-                          {.max_queued_bytes = kMiB, .has_followers = [this] { return has_followers; }}};
+  TaskScheduler scheduler{conflicts, {.max_queued_bytes = kMiB}};
   ReusableInputs reusable_inputs;
   TimePoint now = Clock::now();
 };
@@ -102,14 +119,52 @@ TEST_F(LongTaskTest, TaskThatTakesLongerToSendThanToExecuteIsNotAnnounced) {
   EXPECT_FALSE(run.must_announce);
 }
 
-TEST_F(LongTaskTest, ConflictDuringTheWaitForFollowersRepeatsTheAnnouncement) {
-  TaskScheduler::Run run = start_long_command();
-  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
-  run.must_announce = false;
-  now = scheduler.get_wait_end(run);
+TEST_F(LongTaskTest, TaskWaitsForAQuorumHoweverLongThatTakes) {
+  TaskScheduler::Run run = start_announced_command();
+  report_readiness(Readiness::kAllReachableNodes, kAnnouncementIndex - 1);
+  EXPECT_FALSE(scheduler.poll_followers(run, now += std::chrono::hours(1)));
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}), Action::kWaitForFollowers);
+  report_readiness(Readiness::kAllReachableNodes);
+  EXPECT_TRUE(scheduler.poll_followers(run, now));
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}), Action::kInstall);
+}
+
+TEST_F(LongTaskTest, ConflictDuringTheWaitForFollowersVoidsTheirReports) {
+  TaskScheduler::Run run = start_announced_command();
+  report_readiness(Readiness::kAllReachableNodes);
   ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = false}, now), Action::kExecute);
+  ASSERT_TRUE(run.must_announce);
+  scheduler.record_announcement(run, kAnnouncementIndex + 1, now);
+  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+  EXPECT_FALSE(run.must_announce);
+  EXPECT_FALSE(scheduler.poll_followers(run, now));
+}
+
+TEST_F(LongTaskTest, WriteBetweenTheAnnouncementAndTheAttemptNeedsANewAnnouncement) {
+  TaskScheduler::Run run = start_announced_command();
+  ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = false}, now), Action::kExecute);
+  scheduler.record_announcement(run, Index{10}, now);
+  const Resources read_set{kOtherPage};
+  conflicts.record_writes(read_set, {}, Index{11});
+  ASSERT_EQ(scheduler.finish_attempt(run,
+                                     {.snapshot_index = Index{11},
+                                      .read_set = read_set,
+                                      .is_valid = true,
+                                      .reusable_inputs = &reusable_inputs},
+                                     now),
+            Action::kWaitForFollowers);
   EXPECT_TRUE(run.must_announce);
-  EXPECT_GT(scheduler.get_wait_end(run), now + seconds(1));
+  EXPECT_EQ(run.task.long_task->announcement_index, Index{});
+}
+
+TEST_F(LongTaskTest, EntryOfAnOlderTaskInterruptsTheWaitOnce) {
+  TaskScheduler::Run older_run = start_command(2);
+  scheduler.fail_stale_attempt(older_run, Resources{kOtherPage}, {});
+  TaskScheduler::Run run = start_announced_command();
+  scheduler.finish_task(older_run, kAnnouncementIndex + 1, now);
+  EXPECT_TRUE(scheduler.poll_followers(run, now));
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}), Action::kWaitForFollowers);
+  EXPECT_FALSE(scheduler.poll_followers(run, now));
 }
 
 TEST_F(LongTaskTest, StaleAttemptRepeatsTheAnnouncement) {
@@ -117,44 +172,72 @@ TEST_F(LongTaskTest, StaleAttemptRepeatsTheAnnouncement) {
   ASSERT_EQ(
       scheduler.finish_attempt(run, {.execution_time = seconds(1), .reusable_inputs = &reusable_inputs}, now),
       Action::kExecute);
-  ASSERT_TRUE(std::exchange(run.must_announce, false));
+  ASSERT_TRUE(run.must_announce);
+  scheduler.record_announcement(run, kAnnouncementIndex, now);
   scheduler.fail_stale_attempt(run, Resources{kRootPage}, {});
   ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
   EXPECT_TRUE(run.must_announce);
 }
 
-TEST_F(LongTaskTest, OnlyAVoterThatAQuorumNeedsDelaysATaskToItsDeadline) {
-  const TimePoint deadline = now + seconds(3);
-  TaskScheduler::Run run = start_long_command();
-  run.task.deadline = deadline;
-  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
-  const TimePoint min_end = scheduler.get_wait_end(run);
-  scheduler.record_preparations(std::array{PreparationReport{run.task.id, false}}, deadline);
-  EXPECT_GT(scheduler.get_wait_end(run), min_end);
-  EXPECT_LT(scheduler.get_wait_end(run), deadline);
-  scheduler.record_preparations(std::array{PreparationReport{run.task.id, true}}, deadline);
-  EXPECT_EQ(scheduler.get_wait_end(run), deadline);
+TEST_F(LongTaskTest, NodeThatNoQuorumNeedsGetsOneExecutionTimeMore) {
+  TaskScheduler::Run run = start_announced_command();
+  report_readiness(Readiness::kQuorum);
+  EXPECT_FALSE(scheduler.poll_followers(run, now += seconds(5)));
+  EXPECT_FALSE(run.must_announce);
+  EXPECT_TRUE(scheduler.poll_followers(run, now += seconds(1)));
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}), Action::kInstall);
 }
 
-// A known issue: see journal/bugs/long-command-without-prepared-quorum.md.
-TEST_F(LongTaskTest, LostAnnouncementIsRepeatedNearTheDeadline) {
-  TaskScheduler::Run run = start_long_command();
-  run.task.deadline = now + seconds(2);
-  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
-  run.must_announce = false;
-  TaskScheduler::repeat_lost_announcement(run, now + seconds(1), now + seconds(1));
-  ASSERT_FALSE(run.must_announce) << "the bug is fixed: expect an announcement";
-  GTEST_SKIP() << "EXPECTED FAILURE: the task is sequenced although no quorum has prepared it";
+TEST_F(LongTaskTest, NodeThatNoQuorumNeedsDoesNotDelayATaskToItsDeadline) {
+  TaskScheduler::Run run = start_announced_command(now + seconds(1));
+  report_readiness(Readiness::kQuorum);
+  EXPECT_FALSE(scheduler.poll_followers(run, now));
+  now += std::chrono::milliseconds(500);
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}), Action::kInstall);
+}
+
+TEST_F(LongTaskTest, DeadlineAndCancellationEndTheWaitForAQuorum) {
+  TaskScheduler::Run run = start_announced_command(now + seconds(1));
+  EXPECT_FALSE(scheduler.poll_followers(run, now));
+  EXPECT_TRUE(scheduler.poll_followers(run, now + seconds(2)));
+  scheduler.cancel({1}, 1);
+  EXPECT_TRUE(scheduler.poll_followers(run, now));
+}
+
+TEST_F(LongTaskTest, EveryNewConnectionRepeatsTheAnnouncementEvenNearTheDeadline) {
+  TaskScheduler::Run run = start_announced_command(now + seconds(1));
+  for (uint64_t count = 1; count <= 10; ++count) {
+    status.connection_count = count;
+    scheduler.set_preparation_status(status);
+    EXPECT_FALSE(scheduler.poll_followers(run, now));
+    ASSERT_TRUE(run.must_announce);
+    scheduler.record_announcement(run, kAnnouncementIndex + count, now);
+    EXPECT_FALSE(scheduler.poll_followers(run, now) || run.must_announce);
+  }
+  report_readiness(Readiness::kAllReachableNodes);
+  EXPECT_TRUE(scheduler.poll_followers(run, now));
+}
+
+TEST_F(LongTaskTest, UnansweredAnnouncementIsRepeatedAtDoublingIntervals) {
+  TaskScheduler::Run run = start_announced_command();
+  std::vector<int> repeat_times_s;
+  for (int elapsed_s = 1; elapsed_s < 30; ++elapsed_s) {
+    EXPECT_FALSE(scheduler.poll_followers(run, now += seconds(1)));
+    if (!run.must_announce) continue;
+    repeat_times_s.push_back(elapsed_s);
+    scheduler.record_announcement(run, kAnnouncementIndex + elapsed_s, now);
+  }
+  EXPECT_EQ(repeat_times_s, (std::vector{2, 6, 14}));
 }
 
 TEST_F(LongTaskTest, IdleMasterWithoutFollowersDoesNotWait) {
-  has_followers = false;
+  scheduler.set_preparation_status({});
   TaskScheduler::Run run = start_long_command();
   EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kInstall);
 }
 
 TEST_F(LongTaskTest, BusyMasterWithoutFollowersAnnouncesALongTask) {
-  has_followers = false;
+  scheduler.set_preparation_status({});
   TaskScheduler::Run run = start_long_command();
   TaskScheduler::Run short_run = start_command(2);
   scheduler.finish_task(short_run, Index{1}, now);

@@ -46,6 +46,16 @@ void Reservations::release(const Task& task) {
   for (const auto& [ticket, lane] : std::views::reverse(short_tasks)) queue_.unpark(*lane);
 }
 
+void Reservations::flag_overtaken_tasks(const Task& installed_task) {
+  for (auto entry = reservations_.upper_bound(installed_task.reservation_ticket); entry != reservations_.end();
+       ++entry)
+    entry->second.is_overtaken = true;
+}
+
+bool Reservations::take_overtaken_flag(const Task& task) {
+  return std::exchange(reservations_.at(task.reservation_ticket).is_overtaken, false);
+}
+
 uint64_t Reservations::find_blocking_ticket(const Task& task, std::span<const Resource> read_set,
                                             std::span<const Resource> write_set) const {
   for (const auto& [ticket, reservation] : reservations_) {

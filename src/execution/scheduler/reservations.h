@@ -22,6 +22,10 @@ class Reservations {
   void reserve_everything(Task& task);
   // Ends the task's reservation, if it has one, and resumes the lanes that wait for it.
   void release(const Task& task);
+  // An older task may write what a younger one has reserved. Call the first when a task with a ticket is
+  // installed. The second returns whether that has happened to `task`, which has a reservation, and resets it.
+  void flag_overtaken_tasks(const Task& installed_task);
+  bool take_overtaken_flag(const Task& task);
 
   // Returns the ticket of an older task whose reservation stops an attempt with these sets, or 0.
   uint64_t find_blocking_ticket(const Task& task, std::span<const Resource> read_set,
@@ -37,6 +41,7 @@ class Reservations {
   struct Reservation {
     absl::flat_hash_set<Resource> resources;
     std::shared_ptr<ConflictTable::TrackedWrites> tracked_writes;  // Of a long task.
+    bool is_overtaken = false;
     bool has_btrees = false;
     bool has_everything = false;
   };

@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/lock.h"
+#include "execution/scheduler/work_budget.h"
 #include "sql/local_failure.h"
 
 namespace quorate::execution {
@@ -14,30 +15,17 @@ constexpr int kConflictsBeforeReservation = 4;
 constexpr int kConflictsBeforeExclusion = 8;
 // A long task would stop all writes for long, so until this count it reserves only its b-trees instead.
 constexpr int kLongTaskConflictsBeforeExclusion = 16;
-// A task this long reserves after its first conflict.
-constexpr Duration kExpensiveAttemptTime = milliseconds(2);
-// A task that has read and written this many resources is long.
-constexpr size_t kLongTaskResourceCount = 512;
 constexpr uint64_t kAttemptsPerAdaptation = 256;
 constexpr Duration kInterruptScanInterval = milliseconds(20);
 
-constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
 constexpr Duration kMinIdleAnnouncedExecutionTime = milliseconds(500);  // If no short task ran meanwhile.
-// The steps of a long change take a few milliseconds by design, and would otherwise take twice as long.
-constexpr Duration kMinAnnouncedStepTime = milliseconds(25);
+// The steps of a long change take about one budget by design, and would otherwise take twice as long.
+constexpr Duration kMinAnnouncedStepTime = 8 * kWorkBudget;
 // An announcement sends the work a second time, which delays later entries as its execution would. This is
 // half of a link of 1 Gbit/s.
 constexpr size_t kAnnouncedBytesPerMicrosecond = 64;
-// Of the master's execution time, what followers get: without a report, and while one of them keeps
-// reporting.
-constexpr int kMinFollowerTimePercent = 125;
-constexpr int kMaxFollowerTimePercent = 600;
-// How long a report holds. Longer work can afford to bridge longer gaps between reports.
-constexpr int kReportValidityPercent = 10;
-constexpr Duration kMinReportValidity = milliseconds(25);
-constexpr Duration kMaxReportAge = milliseconds(1000);
-// Links that keep breaking must not keep a task from committing.
-constexpr int kMaxLostAnnouncementCount = 4;
+// A follower can also lose an announcement without a new connection. The interval doubles with each copy.
+constexpr Duration kMinAnnouncementRepeatInterval = milliseconds(1000);
 
 // A job that needs a reservation stops the writers of its pages. It first waits this multiple of its
 // execution time, so that a chain of such jobs stops them for a small share of the time.
@@ -82,11 +70,6 @@ void TaskScheduler::submit(Task task) {
   queue_.push(std::move(task));
 }
 
-void TaskScheduler::record_preparations(std::span<const PreparationReport> reports, TimePoint now) {
-  std::erase_if(report_times_, [&](const auto& report) { return now - report.second > kMaxReportAge; });
-  for (const auto& [id, blocks_quorum] : reports) report_times_[{id, blocks_quorum}] = now;
-}
-
 void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t pending_job_count) {
   pending_job_count_ = pending_job_count;
   queue_.set_backlog(unapplied_entry_count, pending_job_count);
@@ -107,7 +90,7 @@ std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
   Run run{*lane, task, now};
   if (!task.parked_read_set.empty()) {
     reservations_.reserve(task, std::exchange(task.parked_read_set, {}), task.parked_snapshot_index);
-    if (task.long_task && task.long_task->inputs) request_announcement(run, now);
+    if (task.long_task && task.long_task->inputs) request_announcement(run);
   }
   return run;
 }
@@ -129,15 +112,20 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
     if (should_announce(run.task, outcome)) return prepare_followers(run, outcome, now);
   }
   const Action action = validate_attempt(run, outcome);
+  if (has_waited && action == Action::kInstall && !are_followers_ready(run.task, now)) {
+    run.wait_started_at = now;
+    return Action::kWaitForFollowers;
+  }
   // An older task has written what it read, so the followers' attempts are stale too.
-  if (has_waited && action == Action::kExecute) request_announcement(run, now);
+  if (has_waited && action == Action::kExecute) request_announcement(run);
   adapt_concurrency(action != Action::kInstall);
   return action;
 }
 
 bool TaskScheduler::is_long_attempt(const AttemptOutcome& outcome) {
-  return outcome.has_used_long_cpu_time ||
-         outcome.read_set.size() + outcome.write_set.size() >= kLongTaskResourceCount;
+  return WorkDone{.resource_count = outcome.read_set.size() + outcome.write_set.size(),
+                  .has_used_long_cpu_time = outcome.has_used_long_cpu_time}
+      .exceeds_budget();
 }
 
 TaskScheduler::Action TaskScheduler::validate_attempt(Run& run, const AttemptOutcome& outcome) {
@@ -152,7 +140,7 @@ TaskScheduler::Action TaskScheduler::validate_attempt(Run& run, const AttemptOut
   }
   if (outcome.is_valid) return Action::kInstall;
   reserve_after_conflict(run, outcome.read_set, outcome.snapshot_index,
-                         outcome.execution_time > kExpensiveAttemptTime);
+                         outcome.execution_time > kWorkBudget);
   return Action::kExecute;
 }
 
@@ -171,18 +159,18 @@ void TaskScheduler::reserve_after_conflict(Run& run, std::span<const Resource> r
 // An announcement adds to a task's latency, which only pays if there are short tasks to protect. They may
 // also arrive while followers execute the task.
 bool TaskScheduler::should_announce(const Task& task, const AttemptOutcome& outcome) const {
-  if (!task.long_task) return false;
+  if (!task.long_task || task.is_replaced_with_failure) return false;
   if (task.long_task->inputs) return true;
   if (task.is_step && outcome.execution_time < kMinAnnouncedStepTime) return false;
   if (outcome.execution_time < std::chrono::microseconds(task.work->size() / kAnnouncedBytesPerMicrosecond))
     return false;
-  if (last_short_index_ > outcome.snapshot_index) return outcome.execution_time >= kMinAnnouncedExecutionTime;
-  return outcome.execution_time >= kMinIdleAnnouncedExecutionTime && options_.has_followers();
+  if (last_short_index_ > outcome.snapshot_index) return outcome.execution_time >= kWorkBudget;
+  return outcome.execution_time >= kMinIdleAnnouncedExecutionTime && preparations_.has_followers;
 }
 
 // Followers install in log order, so work that they first saw in its own entry would delay every later vote
 // by its execution time. The master therefore reserves what a long task read, announces it, and sequences it
-// only once followers have had the time to execute it.
+// only once a quorum has reported that it has executed it.
 TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOutcome& outcome,
                                                        TimePoint now) {
   Task& task = run.task;
@@ -198,50 +186,68 @@ TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOu
   const Action action = validate_attempt(run, outcome);
   if (action == Action::kStop) return action;
   reservations_.reserve(task, outcome.read_set, outcome.snapshot_index);
-  // After a conflict, followers execute it beside the next attempt.
-  if (!is_announced || action == Action::kExecute) request_announcement(run, now);
+  // After a conflict, followers execute it beside the next attempt. Their snapshot can precede that attempt's,
+  // and if the two differ in what it reads, they may never finish.
+  const Index announcement_index = task.long_task->announcement_index;
+  if (!is_announced || action == Action::kExecute || announcement_index == Index{} ||
+      (announcement_index < outcome.snapshot_index &&
+       conflicts_.has_write_after(outcome.read_set, announcement_index)))
+    request_announcement(run);
   if (action == Action::kExecute) return action;
   run.wait_started_at = now;
   return Action::kWaitForFollowers;
 }
 
-void TaskScheduler::request_announcement(Run& run, TimePoint now) {
+void TaskScheduler::request_announcement(Run& run) {
   run.must_announce = true;
-  run.task.long_task->announced_at = now;
+  run.task.long_task->announcement_index = {};
 }
 
-void TaskScheduler::repeat_lost_announcement(Run& run, TimePoint quorum_connected_at, TimePoint now) {
+void TaskScheduler::record_announcement(Run& run, Index index, TimePoint now) {
   LongTask& long_task = *run.task.long_task;
-  // A link also breaks without a restart, and the new wait must not then make the task miss its deadline.
-  if (long_task.announced_at >= quorum_connected_at ||
-      run.task.deadline - now < 2 * long_task.execution_time ||
-      long_task.lost_announcement_count == kMaxLostAnnouncementCount)
-    return;
-  ++long_task.lost_announcement_count;
-  request_announcement(run, now);
+  run.must_announce = false;
+  if (long_task.announcement_index == Index{}) {
+    long_task.announcement_index = index;
+    long_task.quorum_prepared_at.reset();
+    long_task.repeat_interval = std::max(long_task.execution_time, kMinAnnouncementRepeatInterval);
+  }
+  if (index == long_task.announcement_index || now >= long_task.repeat_at) {
+    long_task.repeat_interval *= 2;
+    long_task.repeat_at = now + long_task.repeat_interval;
+  }
+  long_task.connection_count = preparations_.connection_count;
 }
 
-// A deadline or a cancellation ends the wait, and the worker then fails the attempt.
-TimePoint TaskScheduler::get_wait_end(const Run& run) const {
-  if (run.lane.is_cancelled()) return run.started_at;
+// After a deadline or a cancellation, the worker fails the attempt. After an older task's entry it validates
+// the attempt again, since followers may never finish on a snapshot that differs in what it reads.
+bool TaskScheduler::poll_followers(Run& run, TimePoint now) {
+  if (run.lane.is_interrupted(now) || reservations_.take_overtaken_flag(run.task) ||
+      are_followers_ready(run.task, now))
+    return true;
   const LongTask& long_task = *run.task.long_task;
-  const auto scale_execution_time = [&](int percent) { return long_task.execution_time * percent / 100; };
-  const TimePoint min_end = long_task.announced_at + scale_execution_time(kMinFollowerTimePercent);
-  const auto get_report_expiry = [&](bool blocks_quorum) {
-    const auto report = report_times_.find({run.task.id, blocks_quorum});
-    if (report == report_times_.end()) return min_end;
-    return report->second + std::max(kMinReportValidity, scale_execution_time(kReportValidityPercent));
-  };
-  // A voter that no quorum needs must not fail the task, so it gets only half of the time to the deadline.
-  const TimePoint end =
-      std::max({min_end, get_report_expiry(true),
-                std::min(get_report_expiry(false), min_end + (run.task.deadline - min_end) / 2)});
-  return std::min(
-      {end, run.task.deadline, long_task.announced_at + scale_execution_time(kMaxFollowerTimePercent)});
+  if (!long_task.quorum_prepared_at &&
+      (now >= long_task.repeat_at || long_task.connection_count != preparations_.connection_count))
+    run.must_announce = true;
+  return false;
+}
+
+// A node that no quorum needs delays its own clients while it executes the entry. So it gets the task's
+// execution time more, but must not make the task miss its deadline.
+bool TaskScheduler::are_followers_ready(const Task& task, TimePoint now) {
+  LongTask& long_task = *task.long_task;
+  const Readiness readiness = preparations_.get_readiness(long_task.announcement_index);
+  if (readiness == Readiness::kNoQuorum) {
+    long_task.quorum_prepared_at.reset();
+    return false;
+  }
+  const TimePoint prepared_at = long_task.quorum_prepared_at.emplace(long_task.quorum_prepared_at.value_or(now));
+  return readiness == Readiness::kAllReachableNodes ||
+         now - prepared_at >= std::min(long_task.execution_time, (task.deadline - prepared_at) / 2);
 }
 
 Duration TaskScheduler::finish_task(Run& run, Index index, TimePoint now) {
   if (!run.task.long_task) last_short_index_ = index;
+  if (run.task.reservation_ticket != 0) reservations_.flag_overtaken_tasks(run.task);
   if (run.task.is_job() && run.pending_job_delta < 0 && !run.task.is_replaced_with_failure)
     backlog_full_since_.reset();
   end_run(run);

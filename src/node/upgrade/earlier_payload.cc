@@ -35,8 +35,13 @@ struct EarlierCommand {
   uint32_t block_request_index = 0;
 };
 
+struct EarlierAnnounce {
+  execution::CommandId id;
+  std::string_view work;
+};
+
 using EarlierWork = std::variant<EarlierCommand, execution::RunJob, execution::ReserveSequence,
-                                 execution::Reject, execution::Announce, execution::AdvanceRequestHorizon>;
+                                 execution::Reject, EarlierAnnounce, execution::AdvanceRequestHorizon>;
 
 struct EarlierEntry {
   execution::CommandId id;
@@ -75,7 +80,7 @@ std::string convert_work(std::string_view encoded_work, bool is_announced) {
   using execution::Work;
   return std::visit(
       Overloaded{[](const EarlierCommand& command) { return encode(Work(convert_command(command))); },
-                 [&](const execution::Announce& announcement) {
+                 [&](const EarlierAnnounce& announcement) {
                    if (is_announced) throw DecodeError("an announcement announces another");
                    const std::string work = convert_work(announcement.work, /*is_announced=*/true);
                    return encode(Work(execution::Announce{announcement.id, work}));

@@ -3,7 +3,7 @@
 #include "consensus/core.h"
 #include "execution/engine.h"
 #include "node/pacer.h"
-#include "node/write/preparation_table.h"
+#include "node/write/preparation_reports.h"
 #include "node/write/write_tracker.h"
 #include "transport/transport.h"
 
@@ -37,8 +37,9 @@ class WriteRouter {
   void set_target(std::optional<Target> target);
   const std::optional<Target>& get_target() const { return target_; }
   void report_connected(NodeId peer);
-  // Tells the master that this node is still executing those announced commands.
-  void report_preparations(std::vector<execution::CommandId> ids);
+  // Tells the master which of its announcements `engine` has executed. Call when that has changed, and about
+  // every 10 ms, since a message can be lost.
+  void report_preparations(const execution::Engine& engine);
   void receive_escalation(NodeId peer, const Escalation& escalation, const consensus::Core& core);
 
   // Call about every 10 ms. See LagMonitor.
@@ -54,7 +55,7 @@ class WriteRouter {
 
   void push_request(Request request);
   void process_requests();
-  void report_quorum_connection(TimePoint now, const consensus::Core& core);
+  void publish_preparation_status(const consensus::Core& core);
   void update_round_interval(Index installed_index, TimePoint now);
   void send_message(NodeId peer, const Escalation& escalation);
   void send_escalation(const Escalation& escalation);
@@ -76,8 +77,8 @@ class WriteRouter {
   EscalationFilter filter_;
   LagMonitor lags_;
   TimePoint refusal_report_expiry_;  // See Escalation::is_refusing.
-  PreparationTable preparations_;
-  TimePoint next_quorum_report_at_;
+  PreparationReports preparations_;
+  std::optional<execution::PreparationStatus> published_status_;  // To the master of `target_`.
 };
 
 }  // namespace quorate::node
