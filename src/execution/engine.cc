@@ -22,7 +22,8 @@ Engine::Engine(FileSystem& file_system, Options options)
       replayer_(replica_, crashes_, origin_,
                 {[this](ExecutedBatch executed) { push_event(Replayed{std::move(executed)}); },
                  [this](Replayer::Refusal refusal) { push_event(std::move(refusal)); },
-                 options_.salvage ? options_.salvage->on_difference : nullptr, [this] { push_event(Prepared{}); }}) {
+                 options_.salvage ? options_.salvage->on_difference : nullptr,
+                 [this] { push_event(Prepared{}); }}) {
   if (options_.warms_cache)
     cache_warmer_.emplace(file_system, options_.directory / kPagesDirectoryName, replica_.get_pages());
 }

@@ -215,23 +215,23 @@ class ExecutionSimulation {
     if (follower_preparations_[number].first_index == index) return;
     preparation_status_.readiness_by_announcement.erase(follower_preparations_[number].first_index);
     follower_preparations_[number] = {index, get_installed_index()};
-    schedule_in_term(clock_.draw_duration(long_task.execution_time / 2, long_task.execution_time * 10),
-                     [=, this, snapshot_index = get_installed_index()] {
-                       const auto found = follower_preparations_.find(number);
-                       if (found == follower_preparations_.end() || found->second.snapshot_index != snapshot_index)
-                         return;
-                       found->second.is_finished = true;
-                       preparation_status_.readiness_by_announcement[index] =
-                           execution::Readiness::kAllReachableNodes;
-                       scheduler_->set_preparation_status(preparation_status_);
-                     });
+    schedule_in_term(
+        clock_.draw_duration(long_task.execution_time / 2, long_task.execution_time * 10),
+        [=, this, snapshot_index = get_installed_index()] {
+          const auto found = follower_preparations_.find(number);
+          if (found == follower_preparations_.end() || found->second.snapshot_index != snapshot_index) return;
+          found->second.is_finished = true;
+          preparation_status_.readiness_by_announcement[index] = execution::Readiness::kAllReachableNodes;
+          scheduler_->set_preparation_status(preparation_status_);
+        });
   }
 
   void wait_for_followers(WorkerHandle worker, Duration execution_time) {
     announce_if_needed(*worker);
     if (!scheduler_->poll_followers(worker->run, clock_.get_time()))
       return schedule_in_term(1ms, [=, this] { wait_for_followers(worker, execution_time); });
-    if (worker->run.lane.is_interrupted(clock_.get_time())) return fail_attempt(worker, sqlstate::kQueryCanceled);
+    if (worker->run.lane.is_interrupted(clock_.get_time()))
+      return fail_attempt(worker, sqlstate::kQueryCanceled);
     finish_attempt(worker, execution_time);
   }
 
@@ -360,7 +360,8 @@ class ExecutionSimulationTest : public testing::TestWithParam<int> {};
 TEST_P(ExecutionSimulationTest, EveryCommandGetsOneEntryAndTakesEffectAtMostOnceUnderFaults) {
   ExecutionSimulation simulation(GetParam(), {.has_faults = true});
   simulation.run(3s);
-  for (const char* event : {"success", "change of master", "restart of the follower", "announcement", "stop", sqlstate::kQueryCanceled})
+  for (const char* event : {"success", "change of master", "restart of the follower", "announcement", "stop",
+                            sqlstate::kQueryCanceled})
     EXPECT_GT(simulation.event_counts[event], 0) << event;
 }
 

@@ -20,8 +20,8 @@ struct Preparer::Preparation {
   SharedBytes buffer;  // Backs the views.
   std::string_view work;
   std::string_view inputs;
-  Index first_index;  // Of the announcement's first copy, which names it in reports.
-  LogPosition position;                            // Of the announcement.
+  Index first_index;     // Of the announcement's first copy, which names it in reports.
+  LogPosition position;  // Of the announcement.
   std::optional<std::string_view> reserved_pages;  // See replay_work.
   std::atomic<bool> is_cancelled = false;
   // While it is set, nothing is installed. Changes under the preparer's mutex.
@@ -59,8 +59,8 @@ std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(LogP
       std::shared_ptr<Preparation>& current = unmatched_[announce.id];
       if (current && current->first_index == first_index) continue;
       if (current) current->is_cancelled = true;
-      current =
-          std::make_shared<Preparation>(announce.id, payload.buffer, announce.work, entry.inputs, first_index);
+      current = std::make_shared<Preparation>(announce.id, payload.buffer, announce.work, entry.inputs,
+                                              first_index);
       preparation = current;
     } else if (const auto announced = unmatched_.extract(entry.id)) {
       preparation = announced.mapped();

@@ -22,7 +22,8 @@ class Preparer {
 
   // Takes each batch in log order. Returns for each entry the preparation that it announces or can use, or
   // null. The vector is empty if all would be null.
-  std::vector<std::shared_ptr<Preparation>> match_entries(LogPosition first_position, const DecodedPayload& payload);
+  std::vector<std::shared_ptr<Preparation>> match_entries(LogPosition first_position,
+                                                          const DecodedPayload& payload);
   // Call when the announcement at `position` is installed.
   void start(const std::shared_ptr<Preparation>& preparation, LogPosition position,
              std::optional<std::string_view> reserved_pages);

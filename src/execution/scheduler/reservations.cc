@@ -47,8 +47,8 @@ void Reservations::release(const Task& task) {
 }
 
 void Reservations::flag_overtaken_tasks(const Task& installed_task) {
-  for (auto entry = reservations_.upper_bound(installed_task.reservation_ticket); entry != reservations_.end();
-       ++entry)
+  for (auto entry = reservations_.upper_bound(installed_task.reservation_ticket);
+       entry != reservations_.end(); ++entry)
     entry->second.is_overtaken = true;
 }
 

@@ -23,7 +23,8 @@ class Reservations {
   // Ends the task's reservation, if it has one, and resumes the lanes that wait for it.
   void release(const Task& task);
   // An older task may write what a younger one has reserved. Call the first when a task with a ticket is
-  // installed. The second returns whether that has happened to `task`, which has a reservation, and resets it.
+  // installed. The second returns whether that has happened to `task`, which has a reservation, and resets
+  // it.
   void flag_overtaken_tasks(const Task& installed_task);
   bool take_overtaken_flag(const Task& task);
 

@@ -139,8 +139,7 @@ TaskScheduler::Action TaskScheduler::validate_attempt(Run& run, const AttemptOut
     return Action::kStop;
   }
   if (outcome.is_valid) return Action::kInstall;
-  reserve_after_conflict(run, outcome.read_set, outcome.snapshot_index,
-                         outcome.execution_time > kWorkBudget);
+  reserve_after_conflict(run, outcome.read_set, outcome.snapshot_index, outcome.execution_time > kWorkBudget);
   return Action::kExecute;
 }
 
@@ -186,8 +185,8 @@ TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOu
   const Action action = validate_attempt(run, outcome);
   if (action == Action::kStop) return action;
   reservations_.reserve(task, outcome.read_set, outcome.snapshot_index);
-  // After a conflict, followers execute it beside the next attempt. Their snapshot can precede that attempt's,
-  // and if the two differ in what it reads, they may never finish.
+  // After a conflict, followers execute it beside the next attempt. Their snapshot can precede that
+  // attempt's, and if the two differ in what it reads, they may never finish.
   const Index announcement_index = task.long_task->announcement_index;
   if (!is_announced || action == Action::kExecute || announcement_index == Index{} ||
       (announcement_index < outcome.snapshot_index &&
@@ -240,7 +239,8 @@ bool TaskScheduler::are_followers_ready(const Task& task, TimePoint now) {
     long_task.quorum_prepared_at.reset();
     return false;
   }
-  const TimePoint prepared_at = long_task.quorum_prepared_at.emplace(long_task.quorum_prepared_at.value_or(now));
+  const TimePoint prepared_at =
+      long_task.quorum_prepared_at.emplace(long_task.quorum_prepared_at.value_or(now));
   return readiness == Readiness::kAllReachableNodes ||
          now - prepared_at >= std::min(long_task.execution_time, (task.deadline - prepared_at) / 2);
 }

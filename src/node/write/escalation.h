@@ -31,7 +31,7 @@ struct Escalation {
   uint64_t previous_number = 0;
   std::vector<EscalatedWrite> writes;
   std::vector<uint64_t> cancelled_connection_ids;
-  std::vector<Index> prepared_indexes;  // See Engine::list_finished_preparations.
+  std::vector<Index> prepared_indexes;     // See Engine::list_finished_preparations.
   std::optional<LagMonitor::Probe> probe;  // The only field that travels from the master, with `term`.
   std::optional<uint64_t> lag_us;          // The answer.
   bool is_refusing = false;  // With `lag_us`: the sender refuses writes. With `probe`: some voter does.

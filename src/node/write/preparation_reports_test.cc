@@ -19,7 +19,8 @@ struct PreparationReportsTest : testing::Test {
 
   Readiness get_readiness(NodeId unreachable_node = {}) const {
     const auto is_reachable = [&](NodeId node) { return node != unreachable_node; };
-    return reports.make_status(get_node(0), kTerm, membership, is_reachable).get_readiness(kAnnouncementIndex);
+    return reports.make_status(get_node(0), kTerm, membership, is_reachable)
+        .get_readiness(kAnnouncementIndex);
   }
 
   consensus::Membership membership = consensus::make_membership(
