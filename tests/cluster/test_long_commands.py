@@ -66,7 +66,8 @@ def test_unrelated_commits_pass_a_command_that_no_quorum_has_prepared(cluster, a
 
 def test_command_commits_without_a_follower_that_no_quorum_needs(cluster, master, announcer):
     slow_node = cluster.get_node("c1")
-    with master.connect() as connection, announcer.hold_work(make_report_call(connection), [slow_node]) as report:
+    with (master.connect() as connection,
+          announcer.hold_work(make_report_call(connection), [slow_node]) as report):
         assert report.result() == [(0,)]
         announcer.commit_unrelated_write()
         assert slow_node.get_metric(PREPARED) == 1
@@ -125,9 +126,9 @@ def test_handover_leaves_an_announced_job_to_the_successor(cluster, master, anno
 
 
 def test_restarted_follower_gets_the_announcement_again(cluster, master, announcer):
-    node = cluster.get_node("c1")
+    slow_node, node = announcer.followers
     cluster.control("stop c1")
-    with announcer.hold_work(lambda: master.query("SELECT enqueue('write_report')"), [cluster.get_node("b1")]):
+    with announcer.hold_work(lambda: master.query("SELECT enqueue('write_report')"), [slow_node]):
         announcement_count = master.get_metric(ANNOUNCEMENTS)
         cluster.control("start c1")
         wait_for_jobs(master)

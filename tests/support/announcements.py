@@ -1,8 +1,9 @@
 """Holds a long command between its announcement and its entry, for as long as a test needs."""
 
 import contextlib
+import threading
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, Callable, Iterator, Optional
+from typing import Any, Callable, ContextManager, Iterator, Optional
 
 from support.cluster import Cluster, Node
 from support.processes import suspend_thread_at_file_creation
@@ -34,16 +35,18 @@ class Announcer:
                   followers: Optional[list[Node]] = None) -> Iterator["Future[Any]"]:
         """Yields the future of start_work once `followers`, by default all, have stopped in the work."""
         with contextlib.ExitStack() as stack:
-            stop_events = [
-                stack.enter_context(suspend_thread_at_file_creation(self._cluster.get_process_id(node), "prepare"))
-                for node in followers or self.followers]
+            stop_events = [stack.enter_context(self._suspend_at_sort(node, "prepare"))
+                           for node in followers or self.followers]
             future = self._announce(start_work)
             wait_until(lambda: all(event.is_set() for event in stop_events), "the followers execute the work")
             yield future
 
+    def _suspend_at_sort(self, node: Node, thread_name: str) -> ContextManager[threading.Event]:
+        return suspend_thread_at_file_creation(self._cluster.get_process_id(node), thread_name)
+
     def _announce(self, start_work: Callable[[], Any]) -> "Future[Any]":
         """A master announces long work if another write commits meanwhile."""
-        with suspend_thread_at_file_creation(self._cluster.get_process_id(self._master), "execute") as has_stopped:
+        with self._suspend_at_sort(self._master, "execute") as has_stopped:
             future = self._executor.submit(start_work)
             wait_until(has_stopped.is_set, "the master executes the work")
             self.commit_unrelated_write()
