@@ -79,18 +79,38 @@ bool CatchUp::has_quorum_of_current_peers() const {
 
 std::optional<NodeId> CatchUp::find_snapshot_source(Index min_index, NodeId preferred) const {
   if (context_.conflicting_commit) return std::nullopt;
-  std::optional<std::pair<Duration, NodeId>> best;
+  std::vector<std::pair<Duration, NodeId>> sources;
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const PeerStatus& status = *peers_.find_status(id);
     if (!status.is_state_intact || get_applied_index(status) < min_index ||
         recovery_.is_abandoned(status.get_history()))
       continue;
     if (id == preferred) return id;
-    const std::pair key(*peers_.get_round_trip(id) + (id == context_.master ? kMasterSourcePenalty : 0ms),
-                        id);
-    if (!best || key < *best) best = key;
+    sources.emplace_back(*peers_.get_round_trip(id), id);
   }
-  return best ? std::optional(best->second) : std::nullopt;
+  if (sources.empty()) return std::nullopt;
+  if (!has_quorum_of_current_peers()) return choose_own_source(sources);
+  for (auto& [cost, id] : sources) cost += id == context_.master ? kMasterSourcePenalty : 0ms;
+  return std::ranges::min(sources).second;
+}
+
+// Writes wait for the snapshots, and one source serves its receivers in turn. So the voters of a site take
+// different nodes of the nearest source's site.
+NodeId CatchUp::choose_own_source(const std::vector<std::pair<Duration, NodeId>>& sources) const {
+  const Quorum& quorum = context_.get_quorum();
+  const auto get_site = [&](NodeId id) {
+    const Member* member = quorum.find_member(id);
+    return member != nullptr ? member->config.site : std::string();
+  };
+  const NodeId nearest_id = std::ranges::min(sources).second;
+  std::vector<NodeId> ids;
+  for (const auto& [round_trip, id] : sources) {
+    if (get_site(id) == get_site(nearest_id)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  const size_t rank = std::ranges::count_if(
+      quorum.get_voters(), [&](NodeId id) { return id < context_.self && peers_.is_in_own_site(id); });
+  return ids[rank % ids.size()];
 }
 
 std::optional<SnapshotProposal> CatchUp::propose_snapshot() const {

@@ -46,6 +46,8 @@ class CatchUp {
   Seconds estimate_replay_time(Index index) const;
   Index get_min_current_index() const;
   bool has_quorum_of_current_peers() const;
+  // `sources` have their round trips.
+  NodeId choose_own_source(const std::vector<std::pair<Duration, NodeId>>& sources) const;
 
   const Context& context_;
   const PeerMonitor& peers_;

@@ -120,7 +120,7 @@ class Core {
   Duration get_piggyback_delay() const;  // How long a message may wait to share a wake-up with another.
   std::optional<Index> get_voted_index(NodeId member) const;  // As last heard.
   // The nearest reachable node with intact state of the cluster's history that has applied `min_index`. A
-  // near tie spares the master. Returns `preferred` instead if it is such a node.
+  // near tie spares the master while that can commit. Returns `preferred` instead if it is such a node.
   std::optional<NodeId> get_snapshot_source(Index min_index, NodeId preferred = {}) const;
 
   // Optional snapshots, which the driver may fetch while the replay goes on. There is no proposal unless the

@@ -50,6 +50,17 @@ TEST_F(CatchUpTest, WipedNodeTakesOneSnapshot) {
   EXPECT_EQ(count_snapshots(), 1);
 }
 
+TEST_F(CatchUpTest, VotersThatWritesWaitForTakeDifferentSources) {
+  fall_behind("c1 c2");
+  cluster_->kill_processes("b1 b2");
+  cluster_->run_for(1s);
+  const auto get_source = [&](std::string_view name) {
+    return get_node(name).get_core().get_snapshot_source(get_node("a1").get_applied_index());
+  };
+  EXPECT_THAT((std::vector{get_source("c1"), get_source("c2")}),
+              testing::UnorderedElementsAre(get_node("a1").get_id(), get_node("a2").get_id()));
+}
+
 TEST_F(CatchUpTest, SourceIsTheNearestCurrentNodeButNotTheMaster) {
   for (const auto& [names, expected_source] : {std::pair("b1", "b2"), std::pair("b1 b2", "a2")}) {
     fall_behind(names);

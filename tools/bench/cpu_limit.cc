@@ -8,8 +8,10 @@ namespace {
 
 constexpr Duration kUpdateInterval = std::chrono::milliseconds(1);
 // A stopped process continues with the share of the first period, and an idle one saves that of the second.
-constexpr double kMinRunSeconds = 0.003;
-constexpr double kMaxSavedSeconds = 0.02;
+// Each signal wakes every thread of the process, which a real quota does not. At a period of 3 ms that took
+// a quarter of the master's time.
+constexpr double kMinRunSeconds = 0.025;
+constexpr double kMaxSavedSeconds = 0.05;
 
 // Returns 0 if the process has exited.
 double read_cpu_seconds(clockid_t clock) {

@@ -269,6 +269,9 @@ std::optional<bool> SnapshotSource::handle_operation(Session&, const protocol::C
 std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
     Session& session, const protocol::ReadPages& request) {
   if (!session.pages.can_read_chunk(request.sequence_number)) return {{.is_in_window = false}};
+  // The checkpoint that ends the copy then runs beside its first pass.
+  if (request.sequence_number == 0 && replica_.get_checkpointer().get_checkpoint_index() < request.min_index)
+    replica_.get_checkpointer().request_checkpoint();
   std::optional<storage::DatabaseChunk> chunk =
       session.pages.read_chunk(request.sequence_number, [&](const storage::CheckpointMetadata& checkpoint) {
         if (checkpoint.position.index >= request.min_index && export_records(session, checkpoint))
