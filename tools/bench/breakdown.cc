@@ -21,8 +21,8 @@ constexpr std::string_view kThreadCpuPrefix = "quorate_thread_cpu_seconds_total{
 // In the order of a write's path.
 constexpr std::array kPhaseNames = {
     "client_write",   "escalation_wait", "escalation_to_entry", "entry_to_commit", "reply",
-    "queue",          "execute",         "batch_wait",          "compress",        "send_wait",
-    "batch_load",     "replay_start",    "wait_for_prepared",   "replay",          "flush",
+    "queue",          "execute", "execute_blocked",         "batch_wait",          "compress",        "send_wait",
+    "batch_load",     "replay_start",    "wait_for_prepared", "replay_blocked",   "replay",          "flush",
     "batch_to_flush", "batch_to_vote",   "batch_to_commit",     "apply",           "read_barrier",
     "client_read"};
 

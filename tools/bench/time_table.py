@@ -74,11 +74,11 @@ def describe_phases(first: Sample, last: Sample) -> dict[str, str]:
 
 
 def describe_stalls(first: Sample, last: Sample) -> dict[str, str]:
-    """Gives the share of the time in which a follower's replay could install nothing, by cause."""
+    """Gives the share of the time in which replay or execution has waited, by cause."""
     seconds = last["time"] - first["time"]
     return {
         phase: f"{get_increase(first, last, f'quorate_phase_seconds_sum.phase=.{phase}') / seconds:.1%}"
-        for phase in ("replay_start", "wait_for_prepared")
+        for phase in ("replay_start", "wait_for_prepared", "replay_blocked", "execute_blocked")
     }
 
 
