@@ -20,11 +20,11 @@ constexpr double kMinPrintedCores = 0.005;
 constexpr std::string_view kThreadCpuPrefix = "quorate_thread_cpu_seconds_total{thread=\"";
 // In the order of a write's path.
 constexpr std::array kPhaseNames = {
-    "client_write",   "escalation_wait", "escalation_to_entry", "entry_to_commit", "reply",
-    "queue",          "execute", "execute_blocked",         "batch_wait",          "compress",        "send_wait",
-    "batch_load",     "replay_start",    "wait_for_prepared", "replay_blocked",   "replay",          "flush",
-    "batch_to_flush", "batch_to_vote",   "batch_to_commit",     "apply",           "read_barrier",
-    "client_read"};
+    "client_write", "escalation_wait", "escalation_to_entry", "entry_to_commit",   "reply",
+    "queue",        "execute",         "execute_blocked",     "batch_wait",        "compress",
+    "send_wait",    "batch_load",      "replay_start",        "wait_for_prepared", "replay_blocked",
+    "replay",       "flush",           "batch_to_flush",      "batch_to_vote",     "batch_to_commit",
+    "apply",        "read_barrier",    "client_read"};
 
 auto find_series(const MetricValues& values, std::string_view prefix) {
   return std::ranges::subrange(values.lower_bound(prefix), values.end()) |

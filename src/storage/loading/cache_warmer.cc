@@ -56,7 +56,8 @@ size_t load_hot_pages(FileSystem& file_system, const std::filesystem::path& path
     std::partial_sum(numbers.begin(), numbers.end(), numbers.begin());
     for (std::span<const PageNumber> rest = numbers; !rest.empty();) {
       // Under a load, few of the listed pages are needed soon, and the hottest come on demand.
-      while (loader.is_disk_busy(Clock::now()) && should_continue()) std::this_thread::sleep_for(kStopPollInterval);
+      while (loader.is_disk_busy(Clock::now()) && should_continue())
+        std::this_thread::sleep_for(kStopPollInterval);
       if (pages.is_cache_nearly_full() || !should_continue()) return page_count;
       const size_t count =
           std::min(rest.size(), loader.is_data_cold(Clock::now()) ? kSharedReadCount : kExclusiveReadCount);
