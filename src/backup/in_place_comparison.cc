@@ -38,7 +38,7 @@ class InPlaceComparison {
       for (const auto& [part, part_digest] : reply.record_digests) digest.emplace(part, part_digest);
     }
     std::ranges::move(list_differences(result_.digests), std::back_inserter(result_.problems));
-    plan_repairs(node::find_dissents(hashes, std::nullopt), std::nullopt);
+    plan_repairs(node::find_dissents(hashes, std::nullopt));
   }
 
   // Goes on past the ends of the files, while a node has newer pages in memory.
@@ -54,7 +54,7 @@ class InPlaceComparison {
       if (hashes.empty()) return;
       const std::map<NodeId, node::Dissent> dissents = node::find_dissents(hashes, range);
       for (const auto& [id, dissent] : dissents) differing_pages[id].insert(dissent.pages);
-      plan_repairs(dissents, range);
+      plan_repairs(dissents);
       known_page_count =
           kPagesPerStep - std::ranges::count(hashes.begin()->second.page_hashes, storage::kUnknownPageHash);
       compared_page_count += known_page_count;
@@ -93,8 +93,12 @@ class InPlaceComparison {
     return hashes;
   }
 
-  void plan_repairs(const std::map<NodeId, node::Dissent>& dissents, const protocol::StatePart& part) {
-    for (const auto& [id, dissent] : dissents) repairs_.emplace_back(names_.at(id), part);
+  void plan_repairs(const std::map<NodeId, node::Dissent>& dissents) {
+    for (const auto& [id, dissent] : dissents) {
+      const std::vector<storage::PageNumber> numbers = dissent.pages.list_pages();
+      repairs_.emplace_back(names_.at(id), numbers.empty() ? protocol::StatePart()
+                                                           : storage::PageRange{numbers.front(), numbers.back() + 1});
+    }
   }
 
   void check_layouts(const node::StateHashes& hashes) {

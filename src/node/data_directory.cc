@@ -236,6 +236,11 @@ bool DataDirectory::is_unconfirmed_copy() const {
   return file_system_.has_file(get_state_path() / kUnconfirmedCopyMarker);
 }
 
+void DataDirectory::mark_unconfirmed_copy() const {
+  file_system_.open_file(get_state_path() / kUnconfirmedCopyMarker, Caching::kBuffered);
+  file_system_.flush_directory(get_state_path());
+}
+
 void DataDirectory::mark_incoming_snapshot_unconfirmed() const {
   file_system_.open_file(get_incoming_path() / kUnconfirmedCopyMarker, Caching::kBuffered);
   file_system_.flush_directory(get_incoming_path());

@@ -76,9 +76,10 @@ class DataDirectory {
   // Whether the state came from such a snapshot.
   bool may_lack_pages() const;
 
-  // Whether the state comes from a peer's snapshot, and has not been compared with two peers since. It may
-  // repeat that peer's errors.
+  // Whether the state has pages from a snapshot or a correction, and has not been compared with two peers since. It may
+  // repeat its source's errors.
   bool is_unconfirmed_copy() const;
+  void mark_unconfirmed_copy() const;
   void mark_incoming_snapshot_unconfirmed() const;
   void clear_unconfirmed_copy() const;
 

@@ -78,8 +78,9 @@ void RpcEndpoint::serve_request(NodeId peer, Service service, uint64_t call_id, 
   const Handler& handler = handlers_.at(static_cast<size_t>(service));
   if (!handler) return;
   try {
-    SharedBytes message = std::make_shared<const std::string>(
-        encode(Frame{FrameKind::kReply, call_id, handler(peer, request)}));
+    const std::string reply = handler(peer, request);
+    if (reply.empty()) return;
+    SharedBytes message = std::make_shared<const std::string>(encode(Frame{FrameKind::kReply, call_id, reply}));
     boost::asio::post(network_, [this, peer, message = std::move(message)] {
       transport_.send(peer, transport::Channel::kSnapshot, message);
     });

@@ -52,7 +52,10 @@ class Runtime {
   void report_connected(NodeId peer, transport::Channel channel);
   // Runs `visitor` on the network thread, and waits for it. Requires that consensus has started.
   void visit_driver(const std::function<void(ConsensusDriver&)>& visitor);
-  std::vector<NodeId> list_reachable_peers();  // A PeerLister.
+  std::vector<NodeConfig> list_peers() const;
+  // Both are PeerListers.
+  std::vector<NodeId> list_reachable_peers();
+  std::vector<NodeId> list_page_donors();
   ActivityService::NodeState read_activity_state(bool lists_locks);
   void close_idle_snapshot_sessions();
   void shorten_replay();
@@ -99,6 +102,7 @@ class Runtime {
   LogReplay replay_;
   std::vector<execution::Engine::Event> replay_refusals_;
   std::map<NodeId, TimePoint> replay_connection_times_;  // See InitialState::connection_ages.
+  std::once_flag replay_connection_flag_;
   std::optional<ConsensusDriver> consensus_;
   std::optional<PageRepairer> page_repairer_;
   std::optional<Verifier> verifier_;

@@ -82,6 +82,11 @@ void report_differing_pages(const PageSet& pages) {
   registry.publish_change();
 }
 
+void report_suspect_pages(PageSet pages) {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().damage.suspect_pages = std::move(pages);
+}
+
 void report_bad_sector() {
   const std::lock_guard lock(get_registry().mutex);
   get_registry().damage.has_bad_sector = true;
@@ -93,8 +98,13 @@ Damage get_damage() {
 }
 
 void set_page_repairer(std::function<void()> wake_repairer) {
-  const std::lock_guard lock(get_registry().mutex);
-  get_registry().wake_repairer = std::move(wake_repairer);
+  DamageRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  registry.wake_repairer = std::move(wake_repairer);
+  if (!registry.wake_repairer) return;
+  registry.damage.new_pages.insert(std::exchange(registry.damage.unrepaired_pages, {}));
+  registry.publish_change();
+  registry.wake_repairer();
 }
 
 void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages) {

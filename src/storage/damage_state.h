@@ -27,6 +27,7 @@ struct Damage {
   PageSet new_pages;         // The page repairer has not tried them yet.
   PageSet unrepaired_pages;  // It has, or there is none.
   PageSet differing_pages;   // They pass their checksums, but most replicas have other contents.
+  PageSet suspect_pages;     // The last entry that this node could not reproduce has read them.
   bool has_damaged_records = false;
   bool has_bad_sector =
       false;  // A page stays unreadable although it was overwritten, so only a new file helps.
@@ -38,6 +39,8 @@ struct Damage {
 // records.
 void report_damage(const CorruptionError& error);
 void report_differing_pages(const PageSet& pages);
+// They do not count as damage.
+void report_suspect_pages(PageSet pages);
 void report_bad_sector();
 Damage get_damage();
 // Whether there is damage other than Damage::new_pages.
@@ -49,7 +52,7 @@ void set_damage_observer(std::function<void()> observer);
 // Runs background work that the node can do without, and reports any damage that ends it.
 void run_tolerating_damage(absl::FunctionRef<void()> work);
 
-// From now on, `wake_repairer` is called for each new damaged page. It must not block.
+// From now on, `wake_repairer` is called for each new damaged page, and the earlier ones are new again. It must not block.
 void set_page_repairer(std::function<void()> wake_repairer);
 // Of `tried_pages`, only `unrepaired_pages` are still damaged.
 void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages);

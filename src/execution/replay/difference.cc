@@ -1,6 +1,7 @@
 #include "execution/replay/difference.h"
 
 #include "dialect/functions/text.h"
+#include "storage/damage_state.h"
 
 namespace quorate::execution {
 namespace {
@@ -25,6 +26,14 @@ std::string describe_difference(Index index, const Entry& entry, const Attempt* 
                               : "has other effects here than on its master";
   return fmt::format("the command at index {} ({}) {}", index,
                      describe_work(DecodedWork(entry.work).get_work()), outcome);
+}
+
+void report_suspect_reads(const Attempt& attempt) {
+  storage::PageSet pages;
+  for (const Resource resource : attempt.read_set) {
+    if (is_page(resource)) pages.insert(static_cast<storage::PageNumber>(resource));
+  }
+  storage::report_suspect_pages(std::move(pages));
 }
 
 std::unique_ptr<Attempt> make_empty_attempt(Replica& replica) {

@@ -15,4 +15,7 @@ std::unique_ptr<Attempt> make_empty_attempt(Replica& replica);
 // follows the logged inputs, which show the master's jobs.
 int64_t count_pending_job_delta(const RecordState& records, const RecordChanges& changes);
 
+// Passes the pages that `attempt` has read to storage::report_suspect_pages.
+void report_suspect_reads(const Attempt& attempt);
+
 }  // namespace quorate::execution

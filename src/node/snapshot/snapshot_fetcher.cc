@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
+#include "node/snapshot/page_correction.h"
 #include "node/snapshot/state_delta.h"
 #include "storage/damage_state.h"
 
@@ -20,6 +21,8 @@ constexpr Duration kRetentionInterval = std::chrono::seconds(5);
 constexpr Duration kRestartTurnTimeout = std::chrono::seconds(60);
 constexpr Duration kSpaceReportInterval = std::chrono::seconds(60);
 constexpr Duration kRepairCheckpointInterval = std::chrono::seconds(60);
+// A node that diverges again this soon after a correction may have many wrong pages.
+constexpr Duration kMinCorrectionInterval = std::chrono::seconds(60);
 // A repair from a damaged source may be a full copy, so the delay doubles after each failure, up to 18 hours.
 constexpr size_t kMaxRepairDelayExponent = 16;
 // The replay that goes on during an optional transfer grows the node's own files by up to the same size.
@@ -92,13 +95,14 @@ std::optional<consensus::FetchSnapshot> SnapshotFetcher::get_requirement() {
 }
 
 void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& request) {
+  std::this_thread::sleep_until(started_at_ + kRetryDelay);
+  if (request.has_diverged && !has_failed_on_damage()) restart_if_divergence_is_corrected();
   spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
                get_fetch_reason(request));
   const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
   SnapshotTransfer::Options options{.min_index = request.min_index,
                                     .is_stalled = true,
                                     .may_have_diverged = request.has_diverged && !has_failed_on_damage()};
-  std::this_thread::sleep_until(started_at_ + kRetryDelay);
   for (;; std::this_thread::sleep_for(kRetryDelay)) {
     const bool is_overdue = Clock::now() >= switch_time;
     const Sources sources =
@@ -128,6 +132,25 @@ void SnapshotFetcher::restart_if_refusal_is_repaired() {
   restart_process_();
 }
 
+// A delta would have to compare all pages, and copy all records.
+void SnapshotFetcher::restart_if_divergence_is_corrected() {
+  if (directory_.is_unconfirmed_copy() && Clock::now() < started_at_ + kMinCorrectionInterval) return;
+  if (!correct_pages(transfer_parts_, storage::get_damage().suspect_pages, /*needs_all=*/false)) return;
+  storage::count_damage();
+  spdlog::error("this node's data has diverged; restarting to execute the log again with the corrected pages");
+  restart_process_();
+}
+
+// A restart forgets all damage, so a delta follows instead if any remains.
+void SnapshotFetcher::restart_if_differences_are_corrected() {
+  const storage::Damage damage = storage::get_damage();
+  if (damage.differing_pages.is_empty() || damage.has_damaged_records || !damage.unrepaired_pages.is_empty() ||
+      !correct_pages(transfer_parts_, damage.differing_pages, /*needs_all=*/true))
+    return;
+  spdlog::warn("restarting to use the corrected pages");
+  restart_process_();
+}
+
 // The node keeps its damaged state, and serves from it, until all that it lacks has arrived intact.
 void SnapshotFetcher::repair_damage() {
   // A page that the peers have overwritten is mostly one that this node's next checkpoint writes too.
@@ -138,6 +161,7 @@ void SnapshotFetcher::repair_damage() {
   const Index min_index = query_core(&Core::get_commit_index);
   std::this_thread::sleep_for(kRetryDelay);
   if (!storage::has_damage() || get_requirement()) return;
+  restart_if_differences_are_corrected();
   const Sources sources = find_sources(min_index);
   if (sources.intact) {
     const auto on_started = [&] {

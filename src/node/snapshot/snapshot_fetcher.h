@@ -40,6 +40,8 @@ class SnapshotFetcher {
   std::optional<consensus::FetchSnapshot> get_requirement();
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
   void restart_if_refusal_is_repaired();
+  void restart_if_divergence_is_corrected();
+  void restart_if_differences_are_corrected();
   void repair_damage();
   void report_failed_repair(std::string_view reason);
   Failure try_transfer(NodeId source, CopyKinds kinds, SnapshotTransfer::Options options);

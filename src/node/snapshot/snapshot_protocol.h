@@ -227,6 +227,9 @@ using BackupRequests = boost::mp11::mp_list<Open, OpenDelta, ReadPages, ReadFree
                                             ReadRecordFile, Close, Describe, ReadLog, MeasureState,
                                             QueryDamage, PollReadIndex, HashState, StartVerification>;
 
+// A node answers these even while it replays its log.
+using PageRequests = boost::mp11::mp_list<DonatePages, FindUnchangedPages>;
+
 constexpr size_t kChunkBytes = kMiB;
 
 // Whether a peer's `name` stays inside the directory that it is appended to.

@@ -69,13 +69,14 @@ std::optional<typename Body::Reply> SnapshotSource::answer_peer(NodeId peer, uin
 
 std::string SnapshotSource::answer_request(NodeId peer, std::string_view encoded_request) {
   const auto request = decode<protocol::Request>(encoded_request);
-  return compress(std::visit(
-      [&]<typename Body>(const Body& body) {
+  return std::visit(
+      [&]<typename Body>(const Body& body) -> std::string {
+        if (!has_consensus_ && !boost::mp11::mp_contains<protocol::PageRequests, Body>::value) return {};
         const bool is_allowed = boost::mp11::mp_contains<protocol::BackupRequests, Body>::value ||
                                 !transport::has_only_backup_key(peer);
-        return encode(is_allowed ? answer_peer(peer, request.copy_id, body) : std::nullopt);
+        return compress(encode(is_allowed ? answer_peer(peer, request.copy_id, body) : std::nullopt));
       },
-      request.body));
+      request.body);
 }
 
 void SnapshotSource::close_idle_sessions() {

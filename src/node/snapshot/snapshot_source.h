@@ -32,6 +32,8 @@ class SnapshotSource {
         visit_core_(std::move(visit_core)),
         start_verification_(std::move(start_verification)) {}
 
+  // Until this thread-safe call, only snapshot_protocol::PageRequests get a reply.
+  void report_consensus_started() { has_consensus_ = true; }
   // Throws DecodeError.
   std::string answer_request(NodeId peer, std::string_view encoded_request);
   // Frees the files that abandoned sessions hold. Call every few seconds.
@@ -115,6 +117,7 @@ class SnapshotSource {
   ReadBarrier& reads_;
   const CoreVisitor visit_core_;
   const VerificationStarter start_verification_;
+  std::atomic<bool> has_consensus_ = false;
   std::map<NodeId, PendingBarrier> barriers_;
   std::map<NodeId, Session> sessions_;
   TimePoint stalled_until_;

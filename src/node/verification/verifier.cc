@@ -17,8 +17,9 @@ namespace {
 using snapshot_protocol::StatePart;
 using storage::PageNumber;
 
-// Leaves the disk to the replay and the catch-up.
-constexpr Duration kFirstPassDelay = std::chrono::seconds(30);
+// The first pass leaves the disk to the replay and the catch-up: for 30 s, or longer if passes are over a day apart.
+constexpr Duration kMinFirstPassDelay = std::chrono::seconds(30);
+constexpr int kFirstPassDelaysPerInterval = 2880;
 constexpr uint64_t kMinBytesPerSecond = 4 * kMiB;
 constexpr uint64_t kMaxBytesPerSecond = 200 * kMiB;
 constexpr PageNumber kPagesPerStep = 1024;
@@ -69,7 +70,8 @@ void Verifier::request_comparison(const StatePart& part) {
 // A pass over a large file can outlast the process, so it starts at a random page.
 void Verifier::run_passes() {
   auto& pass_count = metrics::get_counter("quorate_verify_passes_total", "Passes over all pages and records");
-  for (TimePoint start_time = Clock::now() + std::min(kFirstPassDelay, interval_);; pass_count.Increment()) {
+  const Duration first_delay = std::max(kMinFirstPassDelay, interval_ / kFirstPassDelaysPerInterval);
+  for (TimePoint start_time = Clock::now() + std::min(first_delay, interval_);; pass_count.Increment()) {
     for (; Clock::now() < start_time; wait_for(kRequestPollInterval)) run_requested_comparisons();
     start_time = Clock::now() + interval_;
     is_confirming_copy_ = directory_.is_unconfirmed_copy();
@@ -110,7 +112,7 @@ void Verifier::verify_pages(storage::PageRange range, bool asks_all_peers) {
        begin < range.end && storage::get_page_offset(begin) < replica_.get_pages().get_file_bytes();
        begin += kPagesPerStep) {
     verify_part(storage::PageRange{begin, std::min(range.end, begin + kPagesPerStep)}, asks_all_peers);
-    wait_for(pacer_.add_bytes(kPagesPerStep * storage::kPageBytes, get_bytes_per_second()));
+    wait_for(pacer_.add_bytes(kPagesPerStep * storage::kPageBytes, asks_all_peers ? kMaxBytesPerSecond : get_bytes_per_second()));
   }
 }
 

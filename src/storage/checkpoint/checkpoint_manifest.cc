@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "storage/checkpoint/free_page_base.h"
 
 namespace quorate::storage {
 namespace {
@@ -93,7 +94,11 @@ std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
                                                 const std::filesystem::path& directory) {
   const auto file = read_checked_file(file_system, directory / kManifestFileName, 1, kPageStoreFormatVersion);
   if (!file) return std::nullopt;
-  if (file->version == kPageStoreFormatVersion) return decode<CheckpointManifest>(file->contents);
+  if (file->version == kPageStoreFormatVersion) {
+    auto manifest = decode<CheckpointManifest>(file->contents);
+    FreePageBase::resolve_free_pages(file_system, directory, manifest);
+    return manifest;
+  }
   const Version3Manifest earlier = decode_earlier_manifest(*file);
   std::vector<JournalSegment> journal;
   if (earlier.journal_page_count != 0)

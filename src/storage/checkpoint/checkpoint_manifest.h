@@ -91,6 +91,7 @@ struct CheckpointManifest {
   // from another continuation of this history, as in a file copy of a running node.
   std::vector<CheckpointRange> skipped_numbers;
   SummaryList summaries;
+  uint64_t free_page_base_id = 0;  // See FreePageBase. read_manifest returns 0.
 };
 
 // With kUnknownLayoutId it writes version 3, which the upgrade program can read. That has at most one

@@ -91,6 +91,10 @@ bool PageSet::erase(PageNumber number) {
   return was_member;
 }
 
+PageSet PageSet::find_differences(const PageSet& other) const {
+  return PageSet(roaring_bitmap_xor(bitmap_.get(), other.bitmap_.get()));
+}
+
 bool PageSet::contains(PageNumber number) const {
   return roaring_bitmap_contains(bitmap_.get(), number);
 }

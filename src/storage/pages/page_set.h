@@ -43,6 +43,9 @@ class PageSet {
   bool insert(PageNumber number);
   bool erase(PageNumber number);
 
+  // Returns the pages that are in exactly one of the two sets.
+  PageSet find_differences(const PageSet& other) const;
+
   bool contains(PageNumber number) const;
   std::optional<PageNumber> find_at_or_after(PageNumber number) const;
   std::optional<PageNumber> find_before(PageNumber number) const;
