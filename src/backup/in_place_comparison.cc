@@ -96,8 +96,9 @@ class InPlaceComparison {
   void plan_repairs(const std::map<NodeId, node::Dissent>& dissents) {
     for (const auto& [id, dissent] : dissents) {
       const std::vector<storage::PageNumber> numbers = dissent.pages.list_pages();
-      repairs_.emplace_back(names_.at(id), numbers.empty() ? protocol::StatePart()
-                                                           : storage::PageRange{numbers.front(), numbers.back() + 1});
+      repairs_.emplace_back(names_.at(id), numbers.empty()
+                                               ? protocol::StatePart()
+                                               : storage::PageRange{numbers.front(), numbers.back() + 1});
     }
   }
 

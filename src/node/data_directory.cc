@@ -254,7 +254,8 @@ void DataDirectory::clear_unconfirmed_copy() const {
 // Returns false if it has discarded the snapshot.
 bool DataDirectory::install_complete_snapshot() const {
   try {
-    if (is_state_delta(path_ / "complete")) complete_state_delta(path_ / "complete", get_state_path());
+    if (is_state_delta(path_ / "complete"))
+      complete_state_delta(file_system_, path_ / "complete", get_state_path());
   } catch (const CorruptionError& error) {
     spdlog::error("discarding the received changes: {}", error.what());
     // A part of it could pass for a whole state, so it must go in one step.

@@ -76,8 +76,8 @@ class DataDirectory {
   // Whether the state came from such a snapshot.
   bool may_lack_pages() const;
 
-  // Whether the state has pages from a snapshot or a correction, and has not been compared with two peers since. It may
-  // repeat its source's errors.
+  // Whether the state has pages from a snapshot or a correction, and has not been compared with two peers
+  // since. It may repeat its source's errors.
   bool is_unconfirmed_copy() const;
   void mark_unconfirmed_copy() const;
   void mark_incoming_snapshot_unconfirmed() const;

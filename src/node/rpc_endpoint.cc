@@ -80,7 +80,8 @@ void RpcEndpoint::serve_request(NodeId peer, Service service, uint64_t call_id, 
   try {
     const std::string reply = handler(peer, request);
     if (reply.empty()) return;
-    SharedBytes message = std::make_shared<const std::string>(encode(Frame{FrameKind::kReply, call_id, reply}));
+    SharedBytes message =
+        std::make_shared<const std::string>(encode(Frame{FrameKind::kReply, call_id, reply}));
     boost::asio::post(network_, [this, peer, message = std::move(message)] {
       transport_.send(peer, transport::Channel::kSnapshot, message);
     });

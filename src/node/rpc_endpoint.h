@@ -14,7 +14,8 @@ class RpcEndpoint {
  public:
   enum class Service : uint8_t { kSnapshot, kActivity };
 
-  // Computes the reply to a request, on the thread of `server_context`. May block. An empty reply is not sent.
+  // Computes the reply to a request, on the thread of `server_context`. May block. An empty reply is not
+  // sent.
   using Handler = std::function<std::string(NodeId peer, std::string_view request)>;
 
   RpcEndpoint(boost::asio::io_context& network, transport::Transport& transport,

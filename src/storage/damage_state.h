@@ -52,7 +52,8 @@ void set_damage_observer(std::function<void()> observer);
 // Runs background work that the node can do without, and reports any damage that ends it.
 void run_tolerating_damage(absl::FunctionRef<void()> work);
 
-// From now on, `wake_repairer` is called for each new damaged page, and the earlier ones are new again. It must not block.
+// From now on, `wake_repairer` is called for each new damaged page, and the earlier ones are new again. It
+// must not block.
 void set_page_repairer(std::function<void()> wake_repairer);
 // Of `tried_pages`, only `unrepaired_pages` are still damaged.
 void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages);

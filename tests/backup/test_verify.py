@@ -22,6 +22,7 @@ from support.waiting import wait_until
 @pytest.fixture
 def deployment(deploy, tmp_path):
     deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(verify_interval="1000d")  # No pass begins.
     deployment.start_nodes()
     write_sample_database(deployment.nodes[0])
     deployment.nodes[0].query("""
@@ -102,12 +103,11 @@ def wait_for_original_note(node):
             return node.query("SELECT * FROM notes") == [("note-one",)]
 
     wait_until(has_original_note, f"{node.name} has repaired the row")
-    assert "as a delta" in node.read_log()
+    assert "overwrote 1 pages" in node.read_log() and "fetching a snapshot" not in node.read_log()
 
 
 @pytest.mark.parametrize("flags", [["--in-place"], []])
 def test_node_that_verify_finds_different_repairs_itself(deployment, flags):
-    deployment.set_keys(verify_interval="1000d")
     node = deployment.nodes[1]
     restart_with_other_text(deployment, node, "note-one", "note-two")
     output = deployment.run_command("verify", *flags, expected_exit_code=1)
@@ -125,7 +125,7 @@ def test_row_that_was_altered_under_a_valid_checksum_is_repaired_unaided(deploym
     node = deployment.nodes[node_index]
     restart_with_other_text(deployment, node, "note-one", "note-two")
     wait_for_original_note(node)
-    assert sum("received a snapshot" in other.read_log() for other in deployment.nodes) == 1
+    assert sum("restarting" in other.read_log() for other in deployment.nodes) == 1
 
 
 def test_node_and_its_copy_do_not_outvote_the_last_correct_node(deploy, tmp_path):
@@ -147,8 +147,8 @@ def test_node_and_its_copy_do_not_outvote_the_last_correct_node(deploy, tmp_path
     deployment.start_node(replaced)
     wait_until(replaced.is_healthy, "c1 serves")
     deployment.run_command("verify", "--in-place", expected_exit_code=1)
-    wait_until(lambda: re.search("has a majority|received a snapshot", master.read_log()), "a1 has compared")
-    assert "received a snapshot" not in master.read_log()
+    wait_until(lambda: re.search("has a majority|restarting", master.read_log()), "a1 has compared")
+    assert "restarting" not in master.read_log()
     assert master.query("SELECT body FROM notes") == [("original",)]
 
 

@@ -288,6 +288,32 @@ def test_nodes_whose_replays_all_meet_damage_repair_each_other(deploy):
     check_tables(deployment, 1, 1, 1)
 
 
+def test_replay_repairs_its_pages_without_a_restart_for_each(deploy):
+    deployment = create_stopped_deployment(
+        deploy, THREE_NODES,
+        "CREATE TABLE large (id INTEGER PRIMARY KEY, count INTEGER, note TEXT);"
+        f"INSERT INTO large SELECT i, 0, 'row-' || i || repeat('x', 3000) FROM ({make_series(5400)}) s")
+    deployment.start_nodes()
+    row_ids = range(300, 5401, 300)  # A repair covers 256 neighboring pages.
+    for row_id in row_ids:
+        deployment.nodes[0].query("UPDATE large SET count = 1 WHERE id = %s", row_id)
+    for node in deployment.nodes:
+        node.query("SELECT count(*) FROM others")
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    for node_index, node in enumerate(deployment.nodes):
+        for row_id in (row_id for row_id in row_ids if row_id // 300 % 3 != node_index):
+            flip_stored_bit(find_database_file(node), f"row-{row_id}x")
+    for node in deployment.nodes:
+        deployment.start_node(node)
+    for node in deployment.nodes:
+        assert query_repaired_rows(node, "SELECT sum(count) FROM large") == [(len(row_ids),)]
+        # Of its 12 pages, one fails whenever its only donor has not started yet.
+        assert node.read_log().count("restarting the process") <= 4
+    deployment.run_command("status", "--wait-seconds", 60)
+    deployment.run_command("verify", "--in-place")
+
+
 def test_single_node_that_cannot_open_its_database_exits_and_keeps_it(deploy):
     deployment = create_stopped_deployment(deploy, SINGLE_NODE)
     (node,) = deployment.nodes

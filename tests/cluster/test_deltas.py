@@ -33,7 +33,7 @@ def run_requests(node, requests):
 def deployment(deploy):
     """The nodes have 39 MiB of pages and 3 MiB of request IDs, and c1 is stopped."""
     deployment = deploy("a1", "b1", "c1")
-    deployment.set_keys(log_retention="1MiB", preferred_master_site="a")
+    deployment.set_keys(log_retention="1MiB", preferred_master_site="a", verify_interval="1000d")
     deployment.start_nodes()
     master, _, node = deployment.nodes
     master.query("CREATE TABLE accounts (id INTEGER PRIMARY KEY, amount INTEGER, padding BYTEA);"
@@ -93,14 +93,32 @@ def test_node_behind_the_log_receives_only_the_changes(deployment, has_summaries
     check_node(deployment, requests + make_requests("early", range(1, 100)))
 
 
-def test_diverged_node_compares_its_pages(deployment):
+COPY_NOTE = "UPDATE accounts SET amount = (SELECT unicode(body) FROM notes) WHERE id = 1"
+
+
+def test_diverged_node_takes_only_the_wrong_page_that_it_has_read(deployment):
     master, _, node = deployment.nodes
     replace_stored_text(node, "original", "modified")
     deployment.start_node(node)
-    master.query("UPDATE accounts SET amount = (SELECT unicode(body) FROM notes) WHERE id = 1")
-    size_mib, kind = wait_for_snapshot(node)
-    assert kind == "delta" and size_mib < 8
+    master.query(COPY_NOTE)
+    wait_until(lambda: "serves SQL" in node.read_log().partition("with the corrected pages")[2]
+               and node.is_healthy(), "c1 serves after a correction")
     assert node.query("SELECT * FROM notes") == [("original",)]
+    assert "overwrote 1 pages" in node.read_log() and "fetching a snapshot" not in node.read_log()
+    check_node(deployment, make_requests("early", range(1, 100)))
+
+
+def test_diverged_node_compares_all_pages_if_its_peers_have_replaced_the_wrong_one(deployment, tmp_path):
+    master, _, node = deployment.nodes
+    replace_stored_text(node, "original", "modified")
+    master.query(COPY_NOTE)
+    master.query("INSERT INTO notes VALUES ('later')")
+    for peer in deployment.nodes[:2]:  # Each writes a checkpoint.
+        deployment.run_command("backup", "--node", peer.name, "--output", tmp_path / peer.name)
+    deployment.start_node(node)
+    size_mib, kind = wait_for_snapshot(node)
+    assert kind == "delta" and size_mib < 8 and "comparing" in node.read_log()
+    assert node.query("SELECT * FROM notes") == [("original",), ("later",)]
     check_node(deployment, make_requests("early", range(1, 100)))
 
 

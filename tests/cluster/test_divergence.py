@@ -1,6 +1,7 @@
 """A row that differs on one node, in a page with a valid checksum. Load checks the other answers."""
 
 import contextlib
+import re
 import subprocess
 import threading
 import time
@@ -39,10 +40,15 @@ def restart_with_altered_row(cluster, load, *nodes):
 
 
 def wait_for_resynchronisation(cluster, node):
-    wait_until(lambda: "received a snapshot" in node.read_log(), f"{node.name} takes a snapshot")
+    """The node needs a snapshot if a checkpoint of its peers has replaced the page first."""
+    def is_repaired(member):
+        return re.search("received a snapshot|with the corrected pages", member.read_log())
+
+    wait_until(lambda: is_repaired(node), f"{node.name} is repaired")
     assert "this node's data has diverged" in node.read_log()
     cluster.wait_for_master()
-    assert [other for other in cluster.nodes if "fetching a snapshot" in other.read_log()] == [node]
+    assert [other for other in cluster.nodes
+            if is_repaired(other) or "fetching a snapshot" in other.read_log()] == [node]
 
 
 @pytest.fixture

@@ -18,40 +18,6 @@ constexpr double kSlowDisksSeconds = 20;
 constexpr double kSlowDisksBacklogSeconds = 3;
 constexpr double kQuietRate = 2000;
 constexpr auto kSlowFlushDelay = std::chrono::milliseconds(250);
-constexpr auto kCatchUpTimeout = std::chrono::minutes(10);
-
-// Whether `node` follows the master, and is less than a quarter of a second of load behind it.
-bool has_caught_up(const ClusterStatus& status, const std::string& node, double rate) {
-  const auto found = status.nodes.find(node);
-  return found != status.nodes.end() && found->second.can_serve &&
-         found->second.term.value == status.max_term &&
-         static_cast<double>(status.max_commit_index) -
-                 static_cast<double>(found->second.applied_index.value) <
-             rate / 4 + 100;
-}
-
-void wait_for_catch_up(Run& run, const std::string& target) {
-  const TimePoint deadline = Clock::now() + kCatchUpTimeout;
-  run.get_cluster().wait_until_healthy(target, kCatchUpTimeout);
-  for (const std::string& node : run.get_cluster().get_node_names(target)) {
-    while (!has_caught_up(run.get_status(), node, run.get_rate())) {
-      if (Clock::now() > deadline) {
-        throw std::runtime_error(
-            fmt::format("node {} has not caught up after {} minutes", node, kCatchUpTimeout.count()));
-      }
-      sleep_for_seconds(0.05);
-    }
-  }
-}
-
-// The follower nearest to the master outside its site, if there is another site.
-const NodeConfig& find_near_follower(Run& run) {
-  const NodeConfig& master = run.wait_for_master();
-  return *std::ranges::min_element(run.get_topology().config.nodes, {}, [&](const NodeConfig& node) {
-    return std::tuple(node.name == master.name, !node.is_voter, node.site == master.site,
-                      run.get_topology().get_round_trip(master.site, node.site));
-  });
-}
 
 double get_longest_gap_ms(const Phase& phase, const std::string& excluded_site = "") {
   double longest_ms = 0;
@@ -381,6 +347,7 @@ std::vector<Scenario> get_fault_scenarios() {
        play_slow_disks, configure_slow_disks},
       {"half-cpu", "Each node gets the CPU time for a peak of 5/8 of --rate", kLocalQuorate, play_half_cpu},
       {"catch-up", "A site returns after 2 minutes, then a wiped node", kLocalQuorate, play_catch_up},
+      get_repair_scenario(),
   };
 }
 

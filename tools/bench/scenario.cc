@@ -3,6 +3,8 @@
 namespace quorate::bench {
 namespace {
 
+constexpr auto kCatchUpTimeout = std::chrono::minutes(10);
+
 void expect_read_targets(Run& run, const Phase& phase, const std::string& site) {
   const SiteStatistics& statistics = phase.statistics.sites.at(site);
   if (statistics.linearizable_read.count == 0) return;
@@ -13,6 +15,37 @@ void expect_read_targets(Run& run, const Phase& phase, const std::string& site) 
 }
 
 }  // namespace
+
+bool has_caught_up(const ClusterStatus& status, const std::string& node, double rate) {
+  const auto found = status.nodes.find(node);
+  return found != status.nodes.end() && found->second.can_serve &&
+         found->second.term.value == status.max_term &&
+         static_cast<double>(status.max_commit_index) -
+                 static_cast<double>(found->second.applied_index.value) <
+             rate / 4 + 100;
+}
+
+void wait_for_catch_up(Run& run, const std::string& target) {
+  const TimePoint deadline = Clock::now() + kCatchUpTimeout;
+  run.get_cluster().wait_until_healthy(target, kCatchUpTimeout);
+  for (const std::string& node : run.get_cluster().get_node_names(target)) {
+    while (!has_caught_up(run.get_status(), node, run.get_rate())) {
+      if (Clock::now() > deadline) {
+        throw std::runtime_error(
+            fmt::format("node {} has not caught up after {} minutes", node, kCatchUpTimeout.count()));
+      }
+      sleep_for_seconds(0.05);
+    }
+  }
+}
+
+const NodeConfig& find_near_follower(Run& run) {
+  const NodeConfig& master = run.wait_for_master();
+  return *std::ranges::min_element(run.get_topology().config.nodes, {}, [&](const NodeConfig& node) {
+    return std::tuple(node.name == master.name, !node.is_voter, node.site == master.site,
+                      run.get_topology().get_round_trip(master.site, node.site));
+  });
+}
 
 void expect_burst_targets(Run& run, const Phase& phase) {
   expect_full_goodput(run, phase);

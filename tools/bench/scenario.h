@@ -20,6 +20,13 @@ std::vector<Scenario> get_speed_scenarios();
 std::vector<Scenario> get_fault_scenarios();
 std::vector<Scenario> get_overload_scenarios();
 std::vector<Scenario> get_job_scenarios();
+Scenario get_repair_scenario();
+
+// Whether `node` follows the master, and is less than a quarter of a second of load behind it.
+bool has_caught_up(const ClusterStatus& status, const std::string& node, double rate);
+void wait_for_catch_up(Run& run, const std::string& target);
+// The follower nearest to the master outside its site, if there is another site.
+const NodeConfig& find_near_follower(Run& run);
 
 // Targets that several scenarios share. Call them after Run::finish.
 void expect_burst_targets(Run& run, const Phase& phase);

@@ -96,6 +96,10 @@ class LocalCluster {
   void pause_nodes(const std::string& target);    // SIGSTOP.
   void resume_nodes(const std::string& target);
 
+  // Runs `quorate` with `arguments` and this cluster's file, on the CPUs of the last node. Returns its exit
+  // code and its output. Calls must not overlap.
+  std::pair<int, std::string> run_subcommand(std::vector<std::string> arguments) const;
+
   // Drops all packets between `target` and the nodes outside it. Clients can still connect.
   void isolate_nodes(const std::string& target);
   // Drops all packets between two targets, in both directions or only from `source` to `destination`.

@@ -147,6 +147,12 @@ bool ChildProcess::is_paused() const {
   return state.si_code == CLD_STOPPED;
 }
 
+int ChildProcess::wait_for_exit_code() const {
+  siginfo_t state{};
+  waitid(P_PID, process_id_, &state, WEXITED | WNOWAIT);
+  return state.si_code == CLD_EXITED ? state.si_status : -1;
+}
+
 bool ChildProcess::wait_for_exit(std::chrono::milliseconds timeout) const {
   return wait_until_readable(exit_descriptor_.get_number(), static_cast<int>(timeout.count()));
 }

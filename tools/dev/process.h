@@ -52,6 +52,8 @@ class ChildProcess {
   bool is_paused() const;
   // Returns whether the process has exited within `timeout`.
   bool wait_for_exit(std::chrono::milliseconds timeout) const;
+  // Waits for the exit. Returns -1 after a fatal signal.
+  int wait_for_exit_code() const;
 
  private:
   pid_t process_id_;  // Stays valid, because only the destructor reaps the process.

@@ -15,17 +15,21 @@ using storage::PageNumber;
 // Every peer sends them. For more, one delta is cheaper.
 constexpr size_t kMaxSuspectCount = 4096;
 
-// Adds the pages among `numbers` that this node has wrong at `checkpoint` to `corrections`.
-void find_corrections(const SnapshotTransfer::Parts& parts, const storage::CheckpointMetadata& checkpoint,
-                      const std::vector<PageNumber>& numbers, std::map<PageNumber, AlignedPage>& corrections) {
+// Adds the pages among `numbers` that this node has wrong at `checkpoint` to `corrections`. Returns the
+// number of pages that it has received.
+size_t find_corrections(const SnapshotTransfer::Parts& parts, const storage::CheckpointMetadata& checkpoint,
+                        const std::vector<PageNumber>& numbers,
+                        std::map<PageNumber, AlignedPage>& corrections) {
   struct Version {
     AlignedPage page;
     int node_count = 0;
   };
   std::map<PageNumber, std::map<uint64_t, Version>> versions;  // By hash_page.
+  size_t received_count = 0;
   for (const NodeId donor_id : parts.list_peers()) {
     for (const AlignedPage& page :
          fetch_pages(parts.rpc, RpcEndpoint::kSelf, checkpoint, {&donor_id, 1}, numbers)) {
+      ++received_count;
       const PageNumber number = storage::verify_page(page.bytes)->number;
       ++versions[number].try_emplace(storage::hash_page(number, page.bytes), page).first->second.node_count;
     }
@@ -39,6 +43,7 @@ void find_corrections(const SnapshotTransfer::Parts& parts, const storage::Check
     if (own_hash != storage::kUnknownPageHash && best.node_count > own_count)
       corrections.emplace(number, best.page);
   }
+  return received_count;
 }
 
 }  // namespace
@@ -51,9 +56,10 @@ bool correct_pages(const SnapshotTransfer::Parts& parts, const storage::PageSet&
   // The peers' next checkpoints may replace their copies, so this does not wait for a running checkpoint yet.
   const storage::CheckpointMetadata checkpoint = file.get_checkpoint()->metadata;
   std::map<PageNumber, AlignedPage> corrections;
+  size_t received_count = 0;
   for (std::vector<PageNumber> numbers{0};
        !(numbers = suspects.list_pages(numbers.back() + 1, kMaxFetchedPageCount)).empty();)
-    find_corrections(parts, checkpoint, numbers, corrections);
+    received_count += find_corrections(parts, checkpoint, numbers, corrections);
   if (corrections.size() < min_count) return false;
 
   // A checkpoint may fill a gap between its writes with a cached page.
@@ -69,7 +75,8 @@ bool correct_pages(const SnapshotTransfer::Parts& parts, const storage::PageSet&
     return false;
   }
   parts.directory.mark_unconfirmed_copy();
-  spdlog::warn("overwrote {} pages with the contents that more nodes have",
+  spdlog::warn("received {} KiB, and overwrote {} pages with the contents that more nodes have",
+               received_count * storage::kPageBytes / kKiB,
                file.restore_pages(*file.get_checkpoint(), pages).get_page_count());
   return true;
 }

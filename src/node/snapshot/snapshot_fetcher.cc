@@ -137,14 +137,16 @@ void SnapshotFetcher::restart_if_divergence_is_corrected() {
   if (directory_.is_unconfirmed_copy() && Clock::now() < started_at_ + kMinCorrectionInterval) return;
   if (!correct_pages(transfer_parts_, storage::get_damage().suspect_pages, /*needs_all=*/false)) return;
   storage::count_damage();
-  spdlog::error("this node's data has diverged; restarting to execute the log again with the corrected pages");
+  spdlog::error(
+      "this node's data has diverged; restarting to execute the log again with the corrected pages");
   restart_process_();
 }
 
 // A restart forgets all damage, so a delta follows instead if any remains.
 void SnapshotFetcher::restart_if_differences_are_corrected() {
   const storage::Damage damage = storage::get_damage();
-  if (damage.differing_pages.is_empty() || damage.has_damaged_records || !damage.unrepaired_pages.is_empty() ||
+  if (damage.differing_pages.is_empty() || damage.has_damaged_records ||
+      !damage.unrepaired_pages.is_empty() ||
       !correct_pages(transfer_parts_, damage.differing_pages, /*needs_all=*/true))
     return;
   spdlog::warn("restarting to use the corrected pages");

@@ -40,8 +40,8 @@ bool is_state_delta(const fs::path& directory) {
 }
 
 // The records come first, since that step leaves the base as it is.
-void complete_state_delta(const fs::path& directory, const fs::path& base_directory) {
-  FileSystem& file_system = get_posix_file_system();
+void complete_state_delta(FileSystem& file_system, const fs::path& directory,
+                          const fs::path& base_directory) {
   const fs::path pages_path = directory / execution::kPagesDirectoryName;
   if (!file_system.has_file(pages_path)) {
     const fs::path base_pages_path = base_directory / execution::kPagesDirectoryName;

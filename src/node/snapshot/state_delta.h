@@ -2,7 +2,7 @@
 // records as a store or as a delta. Catch-up, repair and incremental backups all use it.
 #pragma once
 
-#include <filesystem>
+#include "base/file.h"
 
 namespace quorate::node {
 
@@ -16,7 +16,7 @@ bool is_state_delta(const std::filesystem::path& directory);
 //
 // Throws StorageError. After a CorruptionError the delta is of no use, and the base is as apply_page_delta
 // leaves it.
-void complete_state_delta(const std::filesystem::path& directory,
+void complete_state_delta(FileSystem& file_system, const std::filesystem::path& directory,
                           const std::filesystem::path& base_directory);
 
 }  // namespace quorate::node

@@ -17,7 +17,8 @@ namespace {
 using snapshot_protocol::StatePart;
 using storage::PageNumber;
 
-// The first pass leaves the disk to the replay and the catch-up: for 30 s, or longer if passes are over a day apart.
+// The first pass leaves the disk to the replay and the catch-up: for 30 s, or longer if passes are over a day
+// apart.
 constexpr Duration kMinFirstPassDelay = std::chrono::seconds(30);
 constexpr int kFirstPassDelaysPerInterval = 2880;
 constexpr uint64_t kMinBytesPerSecond = 4 * kMiB;
@@ -112,7 +113,8 @@ void Verifier::verify_pages(storage::PageRange range, bool asks_all_peers) {
        begin < range.end && storage::get_page_offset(begin) < replica_.get_pages().get_file_bytes();
        begin += kPagesPerStep) {
     verify_part(storage::PageRange{begin, std::min(range.end, begin + kPagesPerStep)}, asks_all_peers);
-    wait_for(pacer_.add_bytes(kPagesPerStep * storage::kPageBytes, asks_all_peers ? kMaxBytesPerSecond : get_bytes_per_second()));
+    wait_for(pacer_.add_bytes(kPagesPerStep * storage::kPageBytes,
+                              asks_all_peers ? kMaxBytesPerSecond : get_bytes_per_second()));
   }
 }
 

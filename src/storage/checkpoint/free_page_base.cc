@@ -44,7 +44,8 @@ void FreePageBase::remove_earlier_files() const {
 void FreePageBase::resolve_free_pages(FileSystem& file_system, const std::filesystem::path& directory,
                                       CheckpointManifest& manifest) {
   if (manifest.free_page_base_id == 0) return;
-  const std::filesystem::path path = directory / format_file_name(std::exchange(manifest.free_page_base_id, 0));
+  const std::filesystem::path path =
+      directory / format_file_name(std::exchange(manifest.free_page_base_id, 0));
   const std::optional<std::string> base = read_checked_file(file_system, path, kPageStoreFormatVersion);
   if (!base) throw CorruptionError(fmt::format("{} is missing", path.string()));
   manifest.free_pages =
