@@ -108,6 +108,7 @@ def wait_for_original_note(node):
 
 @pytest.mark.parametrize("flags", [["--in-place"], []])
 def test_node_that_verify_finds_different_repairs_itself(deployment, flags):
+    deployment.restart_nodes_in_turn()  # The peers give only pages that they have stored.
     node = deployment.nodes[1]
     restart_with_other_text(deployment, node, "note-one", "note-two")
     output = deployment.run_command("verify", *flags, expected_exit_code=1)
