@@ -89,3 +89,23 @@ The direct path gives no old value of a primary key beside the rowid, so a state
 ## Failed tries
 
 `SELECT … WHERE pg_try_advisory_lock(id) LIMIT 1` took one round trip for each locked row. After its first refusal a statement now lists candidates, as for `SKIP LOCKED`, so 200 locked rows take four requests.
+
+## Writes without a lock
+
+A write that asked for no lock passed every holder. So a batch and a block that updated one account got their ledger keys out of commit order, and a far block starved beside single increments.
+
+| option | consequence |
+| --- | --- |
+| The origin locks before it submits. | It does not know a procedure's rows, and every write would pay a round trip. |
+| The master tries the write again every few milliseconds. | The lock passes from holder to holder with no gap, so the write starves instead. |
+| The write takes the lock as a block does. | Each write then finds the row locked by the one before it, so one holder would start a queue that never ends. |
+| **The write joins the queue in a mode that other writes share, and that stops no new write.** | All writes between two holders run together. |
+
+The check happens where the attempt is installed, under one mutex with the grant. So either the write waits, or the grant carries its index. With the master's installed index in every grant, a block with n locks
+would replay its statements n times under load, so the master keeps the last write's index in 65,536 buckets. Executions list their rows only from a grant until 10 s after the last one. Otherwise a write costs one compare-and-swap.
+
+The commit of a holder waits in that holder's name. My first design gave it a name of its own, and then two transfers that each lock one account and update the other would have waited for the 1 s timeout.
+
+PostgreSQL waits without a limit. The interface says that a transaction takes only the locks that it asks for, so this wait has the limits of an implicit lock.
+
+A master that stalled for 2 s took the silence for that of its nodes, and ended their leases. It now subtracts its own stalls.

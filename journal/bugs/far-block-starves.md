@@ -24,8 +24,9 @@ The grant carries the master's installed index. The lock's own release index is 
 
 With a round trip of 100 ms and one or four near clients, 0 of 12 far attempts committed before. Now the test requires 6, and that the near clients go on.
 
-## Open
+## The second option after all
 
-A statement outside a block, and a block that has not queried the table, still starve it. Refusing those would give 40001 to writes that never get it, and holding them back is the second option.
+A statement outside a block, and a block that had not queried the table, still starved it. Now [every write waits](../locks.md#writes-without-a-lock), which replaces the refusal and the grant's installed index.
+The scheduler's lanes already order a connection's later writes, cancellations and timeouts, so the lock server needed none of that.
 
-- Tests: `test_far_block_commits_on_a_hot_row` in `tests/cluster/test_locks.py`, and `tests/known_bugs/test_known_starvation.py`, which is expected to fail.
+- Test: `test_far_block_commits_on_a_hot_row` in `tests/cluster/test_locks.py`.

@@ -47,6 +47,6 @@ PostgreSQL's `UPDATE` locks its row, so the blocks that update one account and t
 
 Only the last was built. It also closed a gap in the rule above: a statement that took a lock and drew a key kept a key from a range that was older than the lock's last release.
 
-A command outside an interactive block takes no lock, so its key and a block's can still be out of order. The first option would fix that for keys that the client has not seen.
+A command outside an interactive block took no lock, so its key and a block's could still be out of order. It now [waits for the block's lock](../locks.md#writes-without-a-lock), and a block's grant covers the row's last write.
 
 - Tests: `tests/cluster/test_key_order.py`.

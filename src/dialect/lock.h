@@ -8,12 +8,16 @@
 namespace quorate::sql {
 
 // In ascending strength. An advisory lock is kShare or kUpdate.
-enum class LockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+// Only the master uses kWrite, for a command that has waited for a row that it updates. It is kNoKeyUpdate,
+// except that such commands do not exclude each other.
+enum class LockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate, kWrite };
 inline constexpr std::array kLockModes = {LockMode::kKeyShare, LockMode::kShare, LockMode::kNoKeyUpdate,
                                           LockMode::kUpdate};
 
 // PostgreSQL's table of conflicting row locks.
 constexpr bool are_conflicting(LockMode left, LockMode right) {
+  if (left == LockMode::kWrite || right == LockMode::kWrite)
+    return left != right && left != LockMode::kKeyShare && right != LockMode::kKeyShare;
   return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(LockMode::kUpdate);
 }
 

@@ -80,8 +80,9 @@ void Engine::discard_after(Index index) {
 Master& Engine::open_master(Term term) {
   if (master_) return *master_;
   const std::lock_guard lock(master_mutex_);
+  locked_rows_.forget_writes();
   master_ = std::make_unique<Master>(
-      replica_, crashes_,
+      replica_, crashes_, locked_rows_,
       Master::Options{term, origin_, irreproducible_commands_, [this] { return get_expiry_time_ms(); },
                       [this] { return has_followers_.load(); },
                       [this](ExecutedBatch sealed) { push_event(Sealed{std::move(sealed)}); }});

@@ -45,6 +45,7 @@ class Engine {
   ~Engine();
 
   Replica& get_replica() { return replica_; }
+  LockedRows& get_locked_rows() { return locked_rows_; }
   OriginId get_origin() const { return origin_; }
   std::vector<Event> take_events();
   // Call about every millisecond.
@@ -93,6 +94,7 @@ class Engine {
   Mailbox<Event> events_;
   std::atomic<int64_t> quorum_time_ms_ = 0;
   std::atomic<bool> has_followers_ = true;
+  LockedRows locked_rows_;
   std::mutex master_mutex_;  // The apply thread uses the next two.
   std::set<CommandId> irreproducible_commands_;
   std::unique_ptr<Master> master_;

@@ -82,6 +82,16 @@ int64_t RecordState::draw_sequence_values(std::string_view name, int64_t count) 
   return load_sequence(name).drawn_value += count;
 }
 
+bool RecordState::try_claim_values(std::span<const UnclaimedValues> ranges) {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::any_of(ranges, [&](const UnclaimedValues& range) {
+        return load_sequence(range.name).drawn_value != range.base;
+      }))
+    return false;
+  for (const UnclaimedValues& range : ranges) load_sequence(range.name).drawn_value = range.last;
+  return true;
+}
+
 void RecordState::install(Index index, RecordChanges changes) {
   if (index <= initial_index_) return;
   UnappliedEntry entry{index, changes.count_large_entry_bytes(), changes.pending_job_delta,

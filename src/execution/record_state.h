@@ -18,6 +18,13 @@ struct DrawnValue {
   int64_t value = 0;
 };
 
+// The values above `base` up to `last`, which an attempt has used without advancing the counter.
+struct UnclaimedValues {
+  std::string name;
+  int64_t base = 0;
+  int64_t last = 0;
+};
+
 // Writes in a form that RecordState installs in constant time.
 struct PreparedWrites {
   storage::WriteSegment segment;
@@ -58,6 +65,8 @@ class RecordState final : public storage::RecordReader {
 
   // Returns the last of `count` values above all that were drawn here or by an installed entry.
   int64_t draw_sequence_values(std::string_view name, int64_t count);
+  // Draws exactly these values. Returns false, and draws none, if any has been drawn meanwhile.
+  bool try_claim_values(std::span<const UnclaimedValues> ranges);
 
   // Skips an entry that the store kept across a restart.
   void install(Index index, RecordChanges changes);

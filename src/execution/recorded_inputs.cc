@@ -79,7 +79,20 @@ std::vector<storage::Record> RecordingEnvironment::scan_records(std::string_view
   return record_answer(records_.scan_records(begin, end, max_count));
 }
 
+int64_t RecordingEnvironment::draw_key(std::string_view name, sql::KeyDraw draw) {
+  if (draw.is_small && unclaimed_values_ != nullptr &&
+      std::ranges::count(*unclaimed_values_, name, &UnclaimedValues::name) == 0) {
+    const int64_t base = records_.draw_sequence_values(name, 0);
+    unclaimed_values_->push_back({std::string(name), base, base});
+  }
+  return draw_sequence_value(name);
+}
+
 int64_t RecordingEnvironment::get_last_drawn_value(std::string_view name, int64_t count) {
+  if (unclaimed_values_ != nullptr) {
+    const auto range = std::ranges::find(*unclaimed_values_, name, &UnclaimedValues::name);
+    if (range != unclaimed_values_->end()) return record_answer(range->last += count);
+  }
   return record_answer(records_.draw_sequence_values(name, count));
 }
 

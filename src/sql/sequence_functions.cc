@@ -30,14 +30,15 @@ const SequenceState& get_state(TransactionContext& context, const std::string& f
 }
 
 KeyDraw describe_key_draw(TransactionContext& context, const std::string& first_counter) {
-  if (!context.inputs.is_recording()) return {};
+  const bool is_small = context.schema.is_small_sequence(first_counter);
+  if (!context.inputs.is_recording()) return {.is_small = is_small};
   const auto has_sequence = [&](const std::string& table_name) {
     const Table* table = context.schema.find_table(table_name);
     return table != nullptr && std::ranges::any_of(table->columns, [&](const TableColumn& column) {
              return column.default_expression.find(first_counter) != std::string::npos;
            });
   };
-  return {.is_small = context.schema.is_small_sequence(first_counter),
+  return {.is_small = is_small,
           .follows_query = std::ranges::any_of(context.sequences.queried_tables, has_sequence)};
 }
 

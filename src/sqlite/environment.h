@@ -52,7 +52,7 @@ class Environment {
 
   // Null unless the running statement is on its client's node, and may take locks.
   virtual LockProbe* find_lock_probe() { return nullptr; }
-  // Null except on a client's node. The executor appends the first rows that the transaction updates.
+  // Unless it is null, the executor appends the first rows that the transaction updates.
   virtual std::vector<Lock>* find_updated_rows() { return nullptr; }
 
   // Null except on a client's node. The result lasts as long as the statement. Both wait for other nodes.

@@ -2,10 +2,15 @@
 
 import contextlib
 import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
+
+from support.waiting import wait_until
+
+LOCK_WAIT_TIMEOUT_S = 1
 
 
 @pytest.fixture
@@ -119,3 +124,63 @@ def test_blocks_that_update_one_row_get_keys_in_commit_order(cluster, connection
         list(pool.map(deposit, cluster.nodes[:2] * 3))
     balances = connection.execute(f"SELECT balance FROM {ledger} ORDER BY id").fetchall()
     assert balances == [(balance,) for balance in range(61)]
+
+
+@pytest.mark.parametrize("command", [f"{INCREMENT}; {COPY_BALANCE}", "CALL {0}()"])
+def test_command_waits_for_the_block_that_has_updated_its_row(cluster, connection, ledger, command):
+    account = f"{ledger}_account"
+    deposit = f"{INCREMENT}; {COPY_BALANCE}".format(account, ledger)
+    connection.execute(f"""CREATE TABLE {account} AS SELECT 0 AS balance;
+                           CREATE PROCEDURE {account}() AS $$ {deposit} $$""")
+    master = cluster.wait_for_master()
+
+    def try_deposit_twice():
+        """Returns false if the block has held its lock for so long that the command need not wait."""
+        connection.execute(f"DELETE FROM {ledger}; UPDATE {account} SET balance = 0")
+        started_at = time.monotonic()
+        with ThreadPoolExecutor() as pool, connection.transaction():
+            connection.execute(deposit)
+            outcome = pool.submit(cluster.nodes[0].query, command.format(account, ledger))
+            wait_until(lambda: outcome.done() or master.get_metric("quorate_lock_waiters") == 1, "it waits")
+        outcome.result()
+        return time.monotonic() - started_at < LOCK_WAIT_TIMEOUT_S
+
+    wait_until(try_deposit_twice, "a block has ended within the timeout")
+    assert connection.execute(f"SELECT balance FROM {ledger} ORDER BY id").fetchall() == [(1,), (2,)]
+
+
+def test_commands_and_blocks_that_update_one_row_get_keys_in_commit_order(cluster, connection, ledger):
+    def deposit(node, is_in_block):
+        """Returns the longest time for which it may have held the lock."""
+        durations = []
+        with node.connect() as client:
+            for _ in range(15):
+                started_at = time.monotonic()
+                with client.transaction() if is_in_block else contextlib.nullcontext():
+                    client.execute(f"{INCREMENT}; {COPY_BALANCE}".format(account, ledger))
+                durations.append(time.monotonic() - started_at)
+        return max(durations)
+
+    def try_deposits():
+        connection.execute(f"DELETE FROM {ledger}; UPDATE {account} SET balance = 0")
+        with ThreadPoolExecutor(4) as pool:
+            return max(pool.map(deposit, cluster.nodes[:2] * 2, [True, True, False, False])) < LOCK_WAIT_TIMEOUT_S
+
+    account = f"{ledger}_account"
+    connection.execute(f"CREATE TABLE {account} AS SELECT 0 AS balance")
+    wait_until(try_deposits, "all blocks have ended within the timeout")
+    balances = connection.execute(f"SELECT balance FROM {ledger} ORDER BY id").fetchall()
+    assert balances == [(balance,) for balance in range(1, 61)]
+
+
+def test_concurrent_inserts_do_not_exhaust_a_small_sequence(cluster, connection, unique_name):
+    def copy_rows(_):
+        with cluster.nodes[0].connect() as client:
+            for _ in range(3):
+                with client.cursor().copy(f"COPY {unique_name} (name) FROM STDIN") as copy:
+                    copy.write("a\n" * 1000)
+
+    connection.execute(f"CREATE TABLE {unique_name} (id SMALLSERIAL PRIMARY KEY, name TEXT)")
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(copy_rows, range(8)))
+    assert connection.execute(f"SELECT count(*), max(id) FROM {unique_name}").fetchone() == (24_000, 24_000)

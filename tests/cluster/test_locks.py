@@ -322,7 +322,7 @@ def test_command_skips_a_locked_row_and_records_its_result(connection, other, ro
     assert list_free_ids(connection, rows) == [2, 3]
 
 
-def test_write_that_asks_for_no_lock_is_not_stopped_by_one(connection, other, rows):
+def test_write_that_asks_for_no_lock_outlasts_an_idle_holder(connection, other, rows):
     other.execute(f"BEGIN; SELECT value FROM {rows} WHERE id = 1 FOR UPDATE")
     connection.execute(f"UPDATE {rows} SET value = 'a' WHERE id = 1")
     with connection.transaction():
@@ -331,6 +331,15 @@ def test_write_that_asks_for_no_lock_is_not_stopped_by_one(connection, other, ro
     with expect_sqlstate("40001"):
         other.execute("COMMIT")
     assert fetch_value(connection, f"SELECT value FROM {rows} WHERE id = 1 FOR UPDATE NOWAIT") == "ab"
+
+
+def test_holders_that_update_the_rows_of_each_other_both_commit(connection, other, pool, rows):
+    for client, own_id, other_id in ((connection, 1, 2), (other, 2, 1)):
+        client.execute(f"BEGIN; SELECT id FROM {rows} WHERE id = {own_id} FOR UPDATE")
+        client.execute(f"UPDATE {rows} SET value = value || '+' WHERE id = {other_id}")
+    list(pool.map(lambda client: client.execute("COMMIT"), [connection, other]))
+    assert connection.execute(f"SELECT value FROM {rows} WHERE id < 3").fetchall() == [("new+",)] * 2
+    assert list_free_ids(connection, rows) == [1, 2, 3]
 
 
 def test_deadlock_fails_the_request_that_closes_it(cluster, connection, other, pool, rows, key):
@@ -484,8 +493,18 @@ def try_increment(client):
     return False
 
 
-@pytest.mark.parametrize("near_client_count", [1, 4])
-def test_far_block_commits_on_a_hot_row(start_cluster, pool, near_client_count):
+def increment_in_statement(client):
+    return client.execute("UPDATE counter SET value = value + 1").rowcount
+
+
+def increment_in_block(client):
+    with client.transaction():
+        return increment_in_statement(client)
+
+
+@pytest.mark.parametrize("near_client_count, increment", [
+    (1, try_increment), (4, try_increment), (2, increment_in_statement), (2, increment_in_block)])
+def test_far_block_commits_on_a_hot_row(start_cluster, pool, near_client_count, increment):
     cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "100")
     master = cluster.wait_for_master_in("a")
     master.query("CREATE TABLE counter AS SELECT 0 AS value")
@@ -493,7 +512,7 @@ def test_far_block_commits_on_a_hot_row(start_cluster, pool, near_client_count):
 
     def count_increments():
         with master.connect() as client:
-            return sum(try_increment(client) for _ in iter(is_stopping.is_set, True))
+            return sum(increment(client) for _ in iter(is_stopping.is_set, True))
 
     near_counts = [pool.submit(count_increments) for _ in range(near_client_count)]
     try:

@@ -1,40 +1,7 @@
 """The README's known issues of waits. Each test states the right behavior, and usually fails."""
 
-import contextlib
-import threading
-from concurrent.futures import ThreadPoolExecutor
-
 import psycopg
 import pytest
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(reason="known issue")
-def test_far_block_commits_beside_single_increments(start_cluster):
-    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "100")
-    master = cluster.wait_for_master_in("a")
-    master.query("CREATE TABLE counter AS SELECT 0 AS value")
-    is_stopping = threading.Event()
-
-    def try_increment(connection):
-        with contextlib.suppress(psycopg.errors.SerializationFailure):
-            with connection.transaction():
-                value = connection.execute("SELECT value FROM counter").fetchone()[0]
-                connection.execute("UPDATE counter SET value = %s", [value + 1])
-            return True
-        return False
-
-    def increment_until_stopped():
-        with master.connect() as connection:
-            while not is_stopping.is_set():
-                connection.execute("UPDATE counter SET value = value + 1")
-
-    with ThreadPoolExecutor() as pool, cluster.get_node("c1").connect() as far_client:
-        pool.submit(increment_until_stopped)
-        try:
-            assert any(try_increment(far_client) for _ in range(10))
-        finally:
-            is_stopping.set()
 
 
 @pytest.mark.known_bug

@@ -23,6 +23,8 @@ struct ExecutedAttempt {
   std::optional<Attempt> attempt;
   std::string inputs;
   ReusableInputs reusable_inputs;
+  std::optional<std::vector<sql::Lock>> updated_rows;  // While LockedRows::is_tracking.
+  std::vector<UnclaimedValues> unclaimed_values;
   TimePoint started_at;
   TimePoint finished_at;
   bool has_used_long_cpu_time = false;

@@ -98,6 +98,9 @@ void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t 
   queue_.resume_interrupted_tasks(now);
   long_tasks_.resume_interrupted_tasks(now);
   reservations_.resume_interrupted_tasks(now);
+  for (auto next = lock_waiters_.begin(); next != lock_waiters_.end();) {
+    if (const auto [id, lane] = *next++; lane->is_interrupted(now)) resume_lock_waiter(id, now);
+  }
 }
 
 std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
@@ -295,6 +298,19 @@ void TaskScheduler::abandon_task(Run& run) {
   end_run(run);
   run.task.long_task.reset();
   queue_.requeue(run.lane);
+}
+
+void TaskScheduler::park_lock_waiter(Run& run) {
+  end_run(run);
+  queue_.park(run.lane);
+  lock_waiters_.emplace(run.task.id, &run.lane);
+}
+
+void TaskScheduler::resume_lock_waiter(CommandId id, TimePoint now) {
+  const auto waiter = lock_waiters_.extract(id);
+  if (!waiter) return;
+  waiter.mapped()->get_current_task().received_at = now;  // The wait is no sign of overload.
+  queue_.unpark(*waiter.mapped());
 }
 
 TaskScheduler::Action TaskScheduler::wait_for_backlog(Run& run, TimePoint now) {

@@ -24,9 +24,6 @@ struct AcquireLocks {
   uint32_t group_count = UINT32_MAX;
   Index snapshot_index;
   uint64_t timeout_ms = 0;  // Of each wait. 0 is no timeout.
-  // Earlier blocks have had conflicts on these rows. So that this one can commit, the master refuses the
-  // blocks that have read and written them without the lock, for LockTable::kImplicitWaitTimeout.
-  bool is_contended = false;
 };
 
 // Also ends the connection's wait. It ignores the locks that the connection lacks.
@@ -62,22 +59,13 @@ struct LockLease {
 };
 using LockLeasePointer = std::shared_ptr<const LockLease>;
 
-// Accompanies the write of a connection that holds locks, or that must respect those of others.
+// Accompanies the write of a connection that holds locks.
 struct LockFence {
-  uint64_t lease_number = 0;  // 0 if it holds none.
+  uint64_t lease_number = 0;  // 0 if it has lost them.
   bool is_required = false;   // The master refuses the write if the connection has lost its locks.
   // They are released as soon as the write has its log entry, which is a round trip before its client knows.
   std::vector<sql::Lock> released_locks;
-  // The rows that the block has updated in tables that it has queried. See AcquireLocks::is_contended.
-  std::vector<sql::LockKey> rewritten_rows;
 };
-
-inline Error make_contended_row_error() {
-  return {.sqlstate = sqlstate::kSerializationFailure,
-          .message = "could not serialize access due to a concurrent transaction",
-          .detail = "A transaction that has had conflicts holds the lock of a row that this one updates.",
-          .hint = "The transaction might succeed if retried."};
-}
 
 inline Error make_lost_lock_error() {
   return {.sqlstate = sqlstate::kSerializationFailure,

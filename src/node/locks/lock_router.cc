@@ -41,14 +41,9 @@ void LockRouter::receive_requests(NodeId peer, LockRequests requests) {
 }
 
 void LockRouter::apply_fence(Term term, LockFence fence, execution::Task& task) {
-  const bool is_required = fence.is_required;
-  if (LockServer* server = find_server(term)) {
-    if (server->is_contended_by_other(task.id.origin, task.connection_id, fence, task.received_at))
-      return task.replace_with_failure(make_contended_row_error());
-    if (fence.lease_number != 0)
-      task.lock_token = server->admit_write(task.id.origin, task.connection_id, std::move(fence));
-  }
-  if (is_required && !task.lock_token) task.replace_with_failure(make_lost_lock_error());
+  LockServer* server = find_server(term);
+  const bool is_admitted = server != nullptr ? server->admit_write(task, std::move(fence)) : !fence.is_required;
+  if (!is_admitted) task.replace_with_failure(make_lost_lock_error());
 }
 
 LockServer* LockRouter::find_server(Term term) {
@@ -60,11 +55,20 @@ LockServer* LockRouter::find_server(Term term) {
         LockServer::Host{
             .send_replies = std::bind_front(&LockRouter::send_replies, this),
             .get_installed_index = [this] { return engine_.get_replica().get_installed_index(); },
-            .is_reachable = [this](NodeId node) { return node == self_ || core_->get_round_trip(node); }},
+            .is_reachable = [this](NodeId node) { return node == self_ || core_->get_round_trip(node); },
+            .resume_writes = std::bind_front(&LockRouter::resume_writes, this)},
+        engine_.get_locked_rows(),
         // It may not have executed the log that it has inherited.
         std::max(engine_.get_replica().get_installed_index(), core_->get_flushed_index()));
   }
   return &*server_;
+}
+
+void LockRouter::resume_writes(std::vector<execution::CommandId> ids) {
+  execution::Master* master = engine_.find_master();
+  if (master == nullptr) return;
+  master->resume_lock_waiters(std::move(ids));
+  master->poll();
 }
 
 void LockRouter::send_requests(NodeId master, LockRequests requests) {

@@ -41,6 +41,7 @@ class LockRouter {
  private:
   // Returns null unless this node is the master of `term`.
   LockServer* find_server(Term term);
+  void resume_writes(std::vector<execution::CommandId> ids);
   void send_requests(NodeId master, LockRequests requests);
   void send_replies(NodeId node, const LockReplies& replies);
 

@@ -31,36 +31,47 @@ void LockServer::receive_requests(NodeId node, LockRequests requests, TimePoint 
   send_results();
 }
 
-std::shared_ptr<void> LockServer::admit_write(execution::OriginId origin, uint64_t connection_id,
-                                              LockFence fence) {
+bool LockServer::admit_write(execution::Task& task, LockFence fence) {
   const auto client = std::ranges::find_if(clients_, [&](const auto& entry) {
-    return entry.second.origin == origin && entry.second.lease_number == fence.lease_number &&
+    return entry.second.origin == task.id.origin && entry.second.lease_number == fence.lease_number &&
            !entry.second.has_expired;
   });
-  std::shared_ptr<void> token = std::make_shared<bool>();
-  if (client == clients_.end() || !table_.has_locks({client->second.id, connection_id}))
-    return fence.is_required ? nullptr : token;
-  Writer& writer = writers_[{client->second.id, connection_id}];
-  writer.tokens.push_back(token);
+  if (client == clients_.end() || !table_.has_locks({client->second.id, task.connection_id}))
+    return !fence.is_required;
+  task.lock_client_id = client->second.id;
+  task.lock_token = std::make_shared<bool>();
+  Writer& writer = writers_[{task.lock_client_id, task.connection_id}];
+  writer.tokens.push_back(task.lock_token);
   if (!fence.released_locks.empty()) {
     writer.operations.push_back(
         {.operation = ReleaseLocks{.locks = std::move(fence.released_locks), .has_written = true}});
   }
-  return token;
+  return true;
 }
 
-bool LockServer::is_contended_by_other(execution::OriginId origin, uint64_t connection_id,
-                                       const LockFence& fence, TimePoint now) const {
-  const auto client =
-      std::ranges::find_if(clients_, [&](const auto& entry) { return entry.second.origin == origin; });
-  const LockOwner writer{client != clients_.end() ? client->second.id : 0, connection_id};
-  return std::ranges::any_of(fence.rewritten_rows, [&](const sql::LockKey& key) {
-    return table_.is_contended_by_other(writer, key, now);
-  });
+// The write queues up like an implicit lock. That of a holder does so in its name, to reveal deadlocks.
+void LockServer::start_row_wait(execution::RowWait wait, TimePoint now) {
+  if (wait.token.expired()) return;
+  const uint64_t wait_id = ++last_row_wait_id_;
+  const LockOwner owner = wait.owner.client_id != 0 ? wait.owner : LockOwner{.connection_id = wait_id};
+  for (sql::Lock& row : wait.rows) row.mode = sql::LockMode::kWrite;
+  Writer& writer = writers_[owner];
+  writer.tokens.push_back(std::move(wait.token));
+  writer.operations.push_back({.operation = ReleaseLocks{.locks = wait.rows}});
+  waiting_writes_[wait_id] = wait.id;
+  const int64_t timeout_ms = std::clamp<int64_t>((wait.end_time - now) / std::chrono::milliseconds(1), 1, INT32_MAX);
+  table_.acquire(owner, wait_id,
+                 {.locks = std::move(wait.rows), .wait = sql::LockWait::kImplicit, .timeout_ms = static_cast<uint64_t>(timeout_ms)},
+                 now);
 }
 
 void LockServer::poll(TimePoint now) {
+  // While this thread stalls, the nodes' messages wait in its sockets.
+  if (const Duration stall = now - std::exchange(polled_at_, now); stall > kLockHeartbeatInterval) {
+    for (auto& [node, client] : clients_) client.heard_at = std::min(now, client.heard_at + stall);
+  }
   resume_writers(now);
+  for (execution::RowWait& wait : locked_rows_.take_waits()) start_row_wait(std::move(wait), now);
   if (now >= next_expiry_at_) {
     next_expiry_at_ = now + kExpiryInterval;
     table_.expire_waits(now);
@@ -71,7 +82,8 @@ void LockServer::poll(TimePoint now) {
 
 std::vector<sql::LockActivity> LockServer::list_locks() const {
   std::vector<sql::LockActivity> rows;
-  for (const LockTable::Row& row : table_.list_locks()) {
+  for (LockTable::Row& row : table_.list_locks()) {
+    if (row.lock.mode == sql::LockMode::kWrite) row.lock.mode = sql::LockMode::kNoKeyUpdate;
     for (const auto& [node, client] : clients_) {
       if (client.id == row.owner.client_id)
         rows.push_back({node, row.owner.connection_id, row.lock, row.is_granted});
@@ -125,12 +137,15 @@ void LockServer::add_result(LockOwner owner, NumberedLockResult result) {
 }
 
 void LockServer::send_results() {
+  std::vector<execution::CommandId> resumed_ids;
   for (LockTable::Reply& reply : table_.take_replies()) {
-    // The row's last writer may have held no lock.
-    if (reply.is_contended)
-      reply.result.release_index = std::max(reply.result.release_index, host_.get_installed_index());
-    add_result(reply.owner, {reply.request_id, std::move(reply.result)});
+    if (reply.is_for_write) {
+      resumed_ids.push_back(waiting_writes_.extract(reply.request_id).mapped());
+    } else {
+      add_result(reply.owner, {reply.request_id, std::move(reply.result)});
+    }
   }
+  if (!resumed_ids.empty()) host_.resume_writes(std::move(resumed_ids));
   for (auto& [node, client] : clients_) {
     if (client.results.empty()) continue;
     host_.send_replies(node, {client.origin, client.lease_number, /*has_lease_expired=*/false,

@@ -19,18 +19,16 @@ class LockServer {
     std::function<void(NodeId, const LockReplies&)> send_replies;
     std::function<Index()> get_installed_index;
     std::function<bool(NodeId)> is_reachable;
+    std::function<void(std::vector<execution::CommandId>)> resume_writes;
   };
 
   // The holders of earlier terms wrote at or below `first_index`.
-  LockServer(Host host, Index first_index) : host_(std::move(host)), table_(first_index) {}
+  LockServer(Host host, execution::LockedRows& locked_rows, Index first_index)
+      : host_(std::move(host)), locked_rows_(locked_rows), table_(locked_rows, first_index) {}
 
   void receive_requests(NodeId node, LockRequests requests, TimePoint now);
-  // Returns a token, which the caller keeps until the write has its log entry. Returns null if the write must
-  // fail.
-  std::shared_ptr<void> admit_write(execution::OriginId origin, uint64_t connection_id, LockFence fence);
-  // See AcquireLocks::is_contended.
-  bool is_contended_by_other(execution::OriginId origin, uint64_t connection_id, const LockFence& fence,
-                             TimePoint now) const;
+  // Gives `task` its token, with which its connection keeps its locks. Returns false if the write must fail.
+  bool admit_write(execution::Task& task, LockFence fence);
   void follow_key_changes(std::span<const sql::KeyChange> changes, Index index) {
     for (const sql::KeyChange& change : changes) table_.follow_key_change(change, index);
   }
@@ -58,6 +56,7 @@ class LockServer {
   };
 
   void run_operation(LockOwner owner, NumberedLockOperation operation, TimePoint now);
+  void start_row_wait(execution::RowWait wait, TimePoint now);
   void release_client(uint64_t client_id, TimePoint now);
   void resume_writers(TimePoint now);
   void expire_leases(TimePoint now);
@@ -65,10 +64,14 @@ class LockServer {
   void send_results();
 
   const Host host_;
+  execution::LockedRows& locked_rows_;
   LockTable table_;
   std::map<NodeId, Client> clients_;
   uint64_t last_client_id_ = 0;
   std::map<LockOwner, Writer> writers_;
+  uint64_t last_row_wait_id_ = 0;
+  absl::flat_hash_map<uint64_t, execution::CommandId> waiting_writes_;  // By that ID.
+  TimePoint polled_at_;
   TimePoint next_expiry_at_;
 };
 

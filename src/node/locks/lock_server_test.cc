@@ -38,9 +38,9 @@ class LockLeaseTest : public testing::Test {
     node.client.flush(kMaster, now_);
   }
   std::shared_ptr<void> admit_write(const Node& node, std::vector<sql::Lock> released_locks = {}) {
-    return server_.admit_write(
-        execution::OriginId{node.id.value}, 1,
-        {node.outcome->lease->number, /*is_required=*/true, std::move(released_locks)});
+    execution::Task task{.id = {execution::OriginId{node.id.value}}, .connection_id = 1};
+    server_.admit_write(task, {node.outcome->lease->number, /*is_required=*/true, std::move(released_locks)});
+    return task.lock_token;
   }
   void advance_time(Duration duration) {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += milliseconds(10)) {
@@ -54,14 +54,25 @@ class LockLeaseTest : public testing::Test {
   Index installed_index_{1};
   Node first_ = make_node(1);
   Node second_ = make_node(2);
+  execution::LockedRows locked_rows_;
   LockServer server_{{.send_replies =
                           [this](NodeId id, const LockReplies& replies) {
                             if (get_node(id).is_connected) get_node(id).client.receive_replies(replies);
                           },
                       .get_installed_index = [this] { return installed_index_; },
                       .is_reachable = [this](NodeId id) { return get_node(id).is_connected; }},
-                     installed_index_};
+                     locked_rows_, installed_index_};
 };
+
+TEST_F(LockLeaseTest, StallOfTheMasterEndsNoLease) {
+  acquire(first_);
+  advance_time(milliseconds(100));
+  first_.is_connected = false;
+  server_.poll(now_ += 2 * kLockLeaseTimeout);
+  first_.is_connected = true;
+  advance_time(kLockLeaseTimeout);
+  EXPECT_FALSE(first_.outcome->lease->is_lost);
+}
 
 TEST_F(LockLeaseTest, CommitReleasesItsLocksOnceItHasItsEntry) {
   acquire(first_);

@@ -10,11 +10,13 @@ using sql::LockMode;
 using sql::LockWait;
 
 constexpr size_t kReleaseIndexCount = 65'536;
+// The first grant after the end of tracking needs the newest snapshot, whatever its row.
+constexpr Duration kIdleTrackingTime = std::chrono::seconds(10);
 
 }  // namespace
 
-LockTable::LockTable(Index first_index, size_t max_lock_count)
-    : max_lock_count_(max_lock_count), release_indexes_(kReleaseIndexCount, first_index) {}
+LockTable::LockTable(execution::LockedRows& locked_rows, Index first_index, size_t max_lock_count)
+    : locked_rows_(locked_rows), max_lock_count_(max_lock_count), release_indexes_(kReleaseIndexCount, first_index) {}
 
 void LockTable::acquire(LockOwner owner_id, uint64_t request_id, AcquireLocks request, TimePoint now) {
   release(owner_id, {}, Index(), now);  // Ends a wait that its client has abandoned.
@@ -83,14 +85,7 @@ void LockTable::follow_key_change(const sql::KeyChange& change, Index index) {
     holder.owner->held.insert(&slot);
     holder.owner->later_keys[{old_key, holder.mode}].push_back(new_key);
   }
-}
-
-bool LockTable::is_contended_by_other(LockOwner writer, const sql::LockKey& key, TimePoint now) const {
-  const auto slot = entries_.find(key);
-  if (slot == entries_.end() || now - slot->second.granted_at >= kImplicitWaitTimeout) return false;
-  return std::ranges::any_of(slot->second.holders, [&](const Holder& holder) {
-    return holder.is_contended && holder.owner->id != writer;
-  });
+  publish_holders(slot);
 }
 
 bool LockTable::Request::has_timed_out(TimePoint now) const {
@@ -107,6 +102,7 @@ void LockTable::expire_waits(TimePoint now) {
     serve_waiters(slot, now);
   }
   resume_requests(now);
+  if (locked_row_count_ == 0 && now >= tracking_end_time_) locked_rows_.stop_tracking();
 }
 
 bool LockTable::has_locks(LockOwner owner) const {
@@ -152,6 +148,26 @@ Index& LockTable::get_release_index(const sql::LockKey& key) {
   return release_indexes_[absl::Hash<sql::LockKey>()(key) % kReleaseIndexCount];
 }
 
+// Call after a change of the holders. Returns the result of LockedRows::lock_row, or 0 if writes may pass.
+Index LockTable::publish_holders(Slot& slot) {
+  auto& [key, entry] = slot;
+  if (key.kind != sql::LockKind::kRow) return {};
+  std::optional<LockOwner> sole_holder;
+  bool stops_writes = false;
+  for (const Holder& holder : entry.holders) {
+    if (!sql::are_conflicting(holder.mode, LockMode::kWrite)) continue;
+    if (!std::exchange(stops_writes, true)) sole_holder = holder.owner->id;
+    if (sole_holder == holder.owner->id) continue;
+    sole_holder.reset();
+    break;
+  }
+  const bool has_stopped_writes = std::exchange(entry.stops_writes, stops_writes);
+  locked_row_count_ = locked_row_count_ + size_t{stops_writes} - size_t{has_stopped_writes};
+  if (stops_writes) return locked_rows_.lock_row(key, sole_holder, entry.granted_at + kImplicitWaitTimeout);
+  if (has_stopped_writes) locked_rows_.unlock_row(key);
+  return {};
+}
+
 void LockTable::grant(Owner& owner, size_t lock_index, TimePoint now) {
   Request& request = *owner.request;
   const sql::Lock& lock = request.operation.locks[lock_index];
@@ -160,10 +176,12 @@ void LockTable::grant(Owner& owner, size_t lock_index, TimePoint now) {
     return holder.owner == &owner && holder.mode == lock.mode;
   };
   if (owner.held.insert(&slot).second || std::ranges::none_of(slot.second.holders, is_same))
-    slot.second.holders.push_back({&owner, lock.mode, request.operation.is_contended});
+    slot.second.holders.push_back({&owner, lock.mode});
   slot.second.granted_at = now;
   request.result.states[lock_index] = LockState::kGranted;
-  request.result.release_index = std::max(request.result.release_index, get_release_index(lock.key));
+  request.result.release_index =
+      std::max({request.result.release_index, get_release_index(lock.key), publish_holders(slot)});
+  if (slot.second.stops_writes) tracking_end_time_ = now + kIdleTrackingTime;
 }
 
 void LockTable::try_groups(Owner& owner, TimePoint now) {
@@ -232,7 +250,7 @@ void LockTable::finish_request(Owner& owner, LockStatus status) {
   } else {
     result.status = status;
   }
-  replies_.push_back({owner.id, owner.request->id, std::move(result), owner.request->operation.is_contended});
+  replies_.push_back({owner.id, owner.request->id, std::move(result), owner.request->is_for_write()});
   owner.request.reset();
   remove_if_unused(owner);
 }
@@ -246,6 +264,7 @@ void LockTable::remove_holder(Owner& owner, Slot& slot, std::optional<LockMode> 
   });
   holders.erase(removed.begin(), removed.end());
   if (std::ranges::count(holders, &owner, &Holder::owner) == 0) owner.held.erase(&slot);
+  publish_holders(slot);
   Index& release_index = get_release_index(slot.first);
   release_index = std::max(release_index, index);
   serve_waiters(slot, now);
@@ -254,14 +273,14 @@ void LockTable::remove_holder(Owner& owner, Slot& slot, std::optional<LockMode> 
 // Destroys `slot` if it is unused.
 void LockTable::serve_waiters(Slot& slot, TimePoint now) {
   Entry& entry = slot.second;
-  std::optional<LockMode> strongest_blocked_mode;
+  absl::InlinedVector<LockMode, sql::kLockModes.size() + 1> blocked_modes;
   for (auto next = entry.waiters.begin();
-       next != entry.waiters.end() && strongest_blocked_mode != LockMode::kUpdate;) {
+       next != entry.waiters.end() && std::ranges::count(blocked_modes, LockMode::kUpdate) == 0;) {
     Owner& waiter = **next++;
     const LockMode mode = waiter.request->get_next_mode();
-    if (has_conflicting_holder(entry, waiter, mode) ||
-        (strongest_blocked_mode && sql::are_conflicting(*strongest_blocked_mode, mode))) {
-      strongest_blocked_mode = std::max(strongest_blocked_mode.value_or(mode), mode);
+    if (std::ranges::any_of(blocked_modes, std::bind_front(sql::are_conflicting, mode)) ||
+        has_conflicting_holder(entry, waiter, mode)) {
+      if (std::ranges::count(blocked_modes, mode) == 0) blocked_modes.push_back(mode);
     } else {
       grant_awaited_lock(waiter, now);
     }

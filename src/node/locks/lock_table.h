@@ -9,20 +9,12 @@
 #include <list>
 #include <optional>
 
+#include "execution/master/locked_rows.h"
 #include "node/locks/lock_operation.h"
 
 namespace quorate::node {
 
-struct LockOwner {
-  uint64_t client_id = 0;  // Stands for a node's lease.
-  uint64_t connection_id = 0;
-
-  auto operator<=>(const LockOwner&) const = default;
-  template <typename State>
-  friend State AbslHashValue(State state, const LockOwner& owner) {  // NOLINT(readability-identifier-naming)
-    return State::combine(std::move(state), owner.client_id, owner.connection_id);
-  }
-};
+using execution::LockOwner;
 
 // The master's locks. Waiters are served in the order of their arrival, except that a holder's upgrade goes
 // first, and that a waiter passes others if that resolves a deadlock. A request that closes any other cycle
@@ -36,7 +28,7 @@ class LockTable {
     LockOwner owner;
     uint64_t request_id = 0;
     LockResult result;
-    bool is_contended = false;  // See AcquireLocks.
+    bool is_for_write = false;  // Its locks have LockMode::kWrite.
   };
 
   struct Row {
@@ -46,7 +38,9 @@ class LockTable {
   };
 
   // The holders of earlier terms wrote at or below `first_index`.
-  explicit LockTable(Index first_index, size_t max_lock_count = sql::kMaxLockCount);
+  LockTable(execution::LockedRows& locked_rows, Index first_index, size_t max_lock_count = sql::kMaxLockCount);
+  LockTable(const LockTable&) = delete;
+  ~LockTable() { locked_rows_.stop_tracking(); }
 
   // Leads to exactly one Reply. After an error, the locks that it has granted stay granted.
   void acquire(LockOwner owner, uint64_t request_id, AcquireLocks request, TimePoint now);
@@ -54,8 +48,6 @@ class LockTable {
   void release(LockOwner owner, const ReleaseLocks& request, Index index, TimePoint now);
   // The entry at or below `index` has changed a row's key. Its holders now also hold the new key.
   void follow_key_change(const sql::KeyChange& change, Index index);
-  // See AcquireLocks::is_contended.
-  bool is_contended_by_other(LockOwner writer, const sql::LockKey& key, TimePoint now) const;
   // Call every few milliseconds.
   void expire_waits(TimePoint now);
   std::vector<Reply> take_replies() { return std::exchange(replies_, {}); }
@@ -74,12 +66,12 @@ class LockTable {
   struct Holder {
     Owner* owner = nullptr;
     sql::LockMode mode{};
-    bool is_contended = false;
   };
   struct Entry {
     absl::InlinedVector<Holder, 1> holders;
     std::list<Owner*> waiters;
     TimePoint granted_at;
+    bool stops_writes = false;  // It is in `locked_rows_`.
   };
   using Slot = std::pair<const sql::LockKey, Entry>;
 
@@ -93,6 +85,9 @@ class LockTable {
     std::list<Owner*>::iterator position;  // Among the waiters of `awaited`.
 
     bool is_implicit() const { return operation.wait == sql::LockWait::kImplicit; }
+    bool is_for_write() const {
+      return !operation.locks.empty() && operation.locks.front().mode == sql::LockMode::kWrite;
+    }
     bool has_timed_out(TimePoint now) const;
     sql::LockMode get_next_mode() const { return operation.locks[next_index].mode; }
   };
@@ -107,6 +102,7 @@ class LockTable {
   static bool has_conflicting_holder(const Entry& entry, const Owner& owner, sql::LockMode mode);
   bool can_grant_at_once(Owner& owner, const sql::Lock& lock);
   Index& get_release_index(const sql::LockKey& key);
+  Index publish_holders(Slot& slot);
   void grant(Owner& owner, size_t lock_index, TimePoint now);
   void try_groups(Owner& owner, TimePoint now);
   void continue_request(Owner& owner, TimePoint now);
@@ -124,6 +120,9 @@ class LockTable {
   static std::vector<Owner*> find_cycle(Owner& start);
   void resolve_deadlocks(Owner& owner, TimePoint now);
 
+  execution::LockedRows& locked_rows_;
+  size_t locked_row_count_ = 0;
+  TimePoint tracking_end_time_;
   const size_t max_lock_count_;
   absl::node_hash_map<sql::LockKey, Entry> entries_;
   absl::node_hash_map<LockOwner, Owner> owners_;

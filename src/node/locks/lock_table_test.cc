@@ -32,6 +32,9 @@ class LockTableTest : public testing::Test {
     table_.release({1, owner}, {.releases_all = true, .has_written = index != Index()}, index, now_);
     return format_replies();
   }
+  bool try_write(uint64_t owner, int64_t value, Index index) {
+    return locked_rows_.try_record_write(std::array{make_lock(value)}, {1, owner}, index, now_);
+  }
   std::string advance_time(Duration duration) {
     table_.expire_waits(now_ += duration);
     return format_replies();
@@ -53,7 +56,8 @@ class LockTableTest : public testing::Test {
     return text;
   }
 
-  LockTable table_{Index{5}, /*max_lock_count=*/10};
+  execution::LockedRows locked_rows_;
+  LockTable table_{locked_rows_, Index{5}, /*max_lock_count=*/10};
   TimePoint now_;
   Index release_index_;
 };
@@ -123,6 +127,45 @@ TEST_F(LockTableTest, ImplicitWaitLastsWhileTheLockChangesHands) {
   EXPECT_EQ(advance_time(milliseconds(100)), "3:refused");
 }
 
+TEST_F(LockTableTest, WaitingWritesPassTogetherBetweenHolders) {
+  lock(1, 7);
+  lock(2, 7, LockMode::kWrite, LockWait::kImplicit);
+  lock(3, 7, LockMode::kWrite, LockWait::kImplicit);
+  lock(4, 7, LockMode::kShare);
+  lock(5, 7, LockMode::kWrite, LockWait::kImplicit);
+  EXPECT_EQ(release_all(1), "2:granted 3:granted");
+  EXPECT_TRUE(try_write(9, 7, Index{3}));  // Or writes would keep each other in the queue for ever.
+  EXPECT_EQ(release_all(2), "");
+  EXPECT_EQ(release_all(3), "4:granted");
+  EXPECT_EQ(release_index_, Index{3});
+  EXPECT_EQ(release_all(4), "5:granted");
+}
+
+TEST_F(LockTableTest, LockStopsTheWritesOfOthersUntilItsTimeout) {
+  lock(1, 7, LockMode::kShare);
+  lock(1, 8, LockMode::kKeyShare);
+  EXPECT_TRUE(try_write(1, 7, Index{1}));
+  EXPECT_FALSE(try_write(2, 7, Index{2}));
+  EXPECT_TRUE(try_write(2, 8, Index{2}));
+  lock(2, 7, LockMode::kShare);
+  EXPECT_FALSE(try_write(1, 7, Index{3}));
+  release_all(2);
+  EXPECT_TRUE(try_write(1, 7, Index{3}));
+  advance_time(LockTable::kImplicitWaitTimeout);
+  EXPECT_TRUE(try_write(2, 7, Index{4}));
+}
+
+TEST_F(LockTableTest, GrantCoversTheWritesBeforeTheStartOfTracking) {
+  for (const Index index : {Index{5}, Index{6}}) {
+    ASSERT_TRUE(locked_rows_.try_record_untracked_write(index));
+    lock(1, 7);
+    EXPECT_EQ(release_index_, index);
+    EXPECT_FALSE(locked_rows_.try_record_untracked_write(index + 1));
+    release_all(1);
+    advance_time(std::chrono::minutes(1));
+  }
+}
+
 TEST_F(LockTableTest, EndedWaitLetsLaterWaitersPass) {
   lock(1, 7, LockMode::kShare);
   acquire(2, {.locks = {make_lock(7)}, .timeout_ms = 50});
@@ -166,7 +209,8 @@ TEST(LockTableRandomTest, KeepsExclusionAndProgress) {
   for (uint32_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    LockTable table({});
+    execution::LockedRows locked_rows;
+    LockTable table(locked_rows, {});
     std::map<uint64_t, bool> is_waiting;
     const auto take_replies = [&] {
       for (const LockTable::Reply& reply : table.take_replies())
@@ -182,7 +226,7 @@ TEST(LockTableRandomTest, KeepsExclusionAndProgress) {
     const auto draw_locks = [&] {
       std::vector<sql::Lock> locks(1 + random() % 3);
       for (sql::Lock& lock : locks)
-        lock = make_lock(static_cast<int64_t>(random() % 4), sql::kLockModes.at(random() % 4));
+        lock = make_lock(static_cast<int64_t>(random() % 4), static_cast<LockMode>(random() % 5));
       return locks;
     };
     for (int step = 0; step < 200; ++step) {

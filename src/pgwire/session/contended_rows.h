@@ -12,7 +12,7 @@ namespace quorate::pgwire {
 
 // The rows on which a node's blocks keep getting 40001, by the blocks' first statement. The next block that
 // starts alike locks them first, so it needs no retry and a far site gets its turn. A wrong entry costs only
-// time, or another block's 40001. See journal/bugs/far-block-starves.md. Thread-safe.
+// time. See journal/bugs/far-block-starves.md. Thread-safe.
 class ContendedRows {
  public:
   static constexpr Duration kLifetime = std::chrono::seconds(10);

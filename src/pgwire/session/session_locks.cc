@@ -259,16 +259,12 @@ void SessionLocks::release(std::vector<Lock> locks) {
   drop_unused_lease();
 }
 
-std::shared_ptr<const node::LockFence> SessionLocks::make_commit_fence(std::span<const Lock> rewritten_rows) {
+std::shared_ptr<const node::LockFence> SessionLocks::make_commit_fence() {
   if (has_lost_transaction_locks_)
     return std::make_shared<const node::LockFence>(node::LockFence{.is_required = true});
-  if (!lease_ && rewritten_rows.empty()) return nullptr;
-  node::LockFence fence;
-  for (const Lock& row : rewritten_rows)
-    fence.rewritten_rows.push_back({.value = row.key.value, .table_oid = row.key.table_oid});
-  if (!lease_) return std::make_shared<const node::LockFence>(std::move(fence));
+  if (!lease_) return nullptr;
   has_written_ = true;
-  fence.lease_number = lease_->number;
+  node::LockFence fence{.lease_number = lease_->number};
   fence.is_required = std::ranges::any_of(
       *held_, [](const auto& entry) { return entry.second.is_explicit || entry.second.session_count != 0; });
   std::ranges::copy_if(transaction_locks_, std::back_inserter(fence.released_locks),

@@ -51,7 +51,7 @@ class SessionLocks {
   void release(std::vector<sql::Lock> locks);
 
   // For the write that commits the transaction. Returns null if it needs none.
-  std::shared_ptr<const node::LockFence> make_commit_fence(std::span<const sql::Lock> rewritten_rows);
+  std::shared_ptr<const node::LockFence> make_commit_fence();
   // `is_fence_applied` says that the write has reached the log, so the master has released the locks.
   void end_transaction(bool is_fence_applied);
 

@@ -640,7 +640,7 @@ Task<> Transaction::commit_and_wait() {
       const std::optional<uint64_t> statement_hash =
           rewritten_rows.empty() ? state_.contended_hash : std::optional(hash_first_query(state_.executed));
       node::WriteRequest request = take_write_request();
-      request.lock_fence = context_.locks.make_commit_fence(rewritten_rows);
+      request.lock_fence = context_.locks.make_commit_fence();
       const size_t statement_count = request.command.statements.size();
       node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
       record_contention(statement_hash, std::move(rewritten_rows), written.result.error);

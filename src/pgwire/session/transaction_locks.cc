@@ -290,7 +290,6 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
     const bool is_optional = !missing || missing->wait == sql::LockWait::kImplicit;
     if (missing) {
       missing->timeout_ms = locking.timeout.count();
-      missing->is_contended = locking.is_contended && is_optional;
       locks.start_acquisition(std::move(*missing), request.interrupt);
       // A queue of first statements holds no snapshots. But with a new one in each round, a statement could
       // meet new rows for ever.

@@ -1,0 +1,75 @@
+// What the master's workers and its lock table (node/locks) know of each other.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <span>
+
+#include "base/adaptive_mutex.h"
+#include "base/mailbox.h"
+#include "dialect/lock.h"
+#include "execution/scheduler/task.h"
+
+namespace quorate::execution {
+
+// A task that is parked until Master::resume_lock_waiters.
+struct RowWait {
+  CommandId id;
+  LockOwner owner;  // See Task::lock_client_id.
+  std::vector<sql::Lock> rows;
+  TimePoint end_time;
+  std::weak_ptr<void> token;  // It expires once the task has its log entry.
+};
+
+// Orders each write of a row with the grants of that row's lock: either the write waits for the holder, or
+// the holder learns the write's index. Executions list their rows only while the lock table *tracks* writes,
+// which it does from a grant until it has been idle for a while. Thread-safe.
+class LockedRows {
+ public:
+  // These are for the workers. Calls of the last three must not overlap, and each that returns true must be
+  // followed by the installation of `index`.
+  bool is_tracking() const { return untracked_index_.load(std::memory_order_relaxed) == kTracking; }
+  // For an execution that has not listed its rows. Returns false if it should have.
+  bool try_record_untracked_write(Index index);
+  // Returns false if another owner has locked one of `rows`.
+  bool try_record_write(std::span<const sql::Lock> rows, LockOwner owner, Index index, TimePoint now);
+  // For an execution that neither waits nor runs again. Without `rows`, it may have written any row.
+  void record_write(const std::vector<sql::Lock>* rows, Index index);
+  void push_wait(RowWait wait) { waits_.push(std::move(wait)); }
+
+  // These are for the lock table. Until `end_time`, the writes of the row wait, except those of `sole_holder`.
+  // Returns an index that is at least that of the row's last write.
+  Index lock_row(const sql::LockKey& key, std::optional<LockOwner> sole_holder, TimePoint end_time);
+  void unlock_row(const sql::LockKey& key);
+  // Also unlocks all rows.
+  void stop_tracking();
+  // Call while no worker runs. A new term may have fewer entries than the last one.
+  void forget_writes();
+  std::vector<RowWait> take_waits() { return waits_.take_all(); }
+
+ private:
+  static constexpr uint64_t kTracking = UINT64_MAX;
+  static constexpr size_t kWriteIndexCount = 65'536;
+
+  using RowId = std::pair<int64_t, int64_t>;
+  struct LockedRow {
+    std::optional<LockOwner> sole_holder;
+    TimePoint end_time;
+  };
+
+  static RowId get_row_id(const sql::LockKey& key) { return {key.table_oid, key.value}; }
+  Index& get_write_index(const sql::LockKey& key);
+
+  // That of the last write, or kTracking. So a write either precedes the start of tracking, or notices it.
+  std::atomic<uint64_t> untracked_index_ = 0;
+
+  AdaptiveMutex mutex_;  // Guards the next three.
+  absl::flat_hash_map<RowId, LockedRow> rows_;
+  std::vector<Index> write_indexes_;  // By the hash of a row. A collision only causes a newer snapshot.
+  Index min_write_index_;             // Covers the writes whose rows are unknown.
+
+  Mailbox<RowWait> waits_;
+};
+
+}  // namespace quorate::execution
