@@ -59,3 +59,14 @@ reinserted row moves to the table's last page, which every block then writes and
   The master takes 0.9 ms an attempt and repeats most of them, until `SERIAL PRIMARY KEY` is the rowid.
 - **sysbench with skewed keys.** A commit changes a row that a concurrent block has read about one time in three, and a snapshot is at least a round trip behind the master. That allows a few hundred commits a second at any speed.
   PostgreSQL's serializable level gets 91.
+
+## A serial key as the rowid
+
+SQLite ignores the default of an `INTEGER PRIMARY KEY`, so a serial key had an index beside a hidden rowid.
+
+| option | consequence |
+| --- | --- |
+| The translation adds the key to each `INSERT`. | Stored triggers, `COPY`, `MERGE` and `DEFAULT VALUES` each need a rewrite, and `INSERT … SELECT` another subquery. |
+| **[A patch](../patches/sqlite/volatile-rowid-default.patch) evaluates a default that draws from a column's sequence.** | One place. Other defaults stay ignored, so the tables of earlier releases and of imports keep their meaning. |
+
+An `int4` key of that kind has its own marker in the stored type. With that of `INTEGER PRIMARY KEY`, SQLite assigned it after `DROP DEFAULT`, where PostgreSQL gives 23502.

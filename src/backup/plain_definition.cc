@@ -5,7 +5,9 @@
 #include <map>
 #include <optional>
 
+#include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/catalog/stored_columns.h"
 #include "dialect/catalog/stored_table.h"
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/functions.h"
@@ -227,6 +229,12 @@ std::string restore_plain_types(std::string_view text) {
     const sql::StoredTable table = sql::parse_table_element(cursor.get_text(element));
     if (table.columns.empty()) continue;
     const std::string& type_sql = table.columns.front().type_sql;
+    if (const std::optional<sql::Type> key_type = sql::find_rowid_type(type_sql);
+        key_type && sql::find_column_sequence("", "", table.columns.front().default_sql)) {
+      // The edit takes the next token too, since the type's comment lies between them.
+      edits.push_back({{begin, begin + 2}, fmt::format("{} {}", key_type == sql::Type::kInt4 ? "INT4" : "BIGINT", cursor.get_token(begin + 1).text)});
+      continue;
+    }
     const sql::Type type = sql::parse_declared_type(type_sql).type;
     if (!type_sql.starts_with("quorate_") && sql::get_element_type(type) == sql::Type::kUnknown) continue;
     edits.push_back({{begin, begin + TokenCursor(type_sql).get_token_count()},

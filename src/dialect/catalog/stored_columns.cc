@@ -3,21 +3,31 @@
 #include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
+namespace {
 
-std::string format_rowid_type(Type type) {
-  return type == Type::kInt4 ? "INTEGER /*quorate_key int4*/" : "INTEGER /*quorate_key int8*/";
+bool has_type_spelling(std::string_view table_sql, std::string_view spelling) {
+  const auto starts_spelling = [&](const Token& token, const Token&) {
+    return std::string_view(token.text.begin(), table_sql.end()).starts_with(spelling);
+  };
+  return table_sql.find(spelling) != std::string_view::npos && has_token(table_sql, starts_spelling);
+}
+
+}  // namespace
+
+std::string format_rowid_type(Type type, bool is_serial) {
+  if (type != Type::kInt4) return "INTEGER /*quorate_key int8*/";
+  return is_serial ? "INTEGER /*quorate_key serial*/" : "INTEGER /*quorate_key int4*/";
+}
+
+bool has_serial_rowid_type(std::string_view table_sql) {
+  return has_type_spelling(table_sql, format_rowid_type(Type::kInt4, /*is_serial=*/true));
 }
 
 std::optional<Type> find_rowid_type(std::string_view table_sql) {
   for (const Type type : {Type::kInt4, Type::kInt8}) {
-    const std::string spelling = format_rowid_type(type);
-    const auto starts_spelling = [&](const Token& token, const Token&) {
-      return std::string_view(token.text.begin(), table_sql.end()).starts_with(spelling);
-    };
-    if (table_sql.find(spelling) != std::string_view::npos && has_token(table_sql, starts_spelling))
-      return type;
+    if (has_type_spelling(table_sql, format_rowid_type(type, /*is_serial=*/false))) return type;
   }
-  return std::nullopt;
+  return has_serial_rowid_type(table_sql) ? std::optional(Type::kInt4) : std::nullopt;
 }
 
 std::string fold_stored_name(const std::string& name, std::string_view sql) {

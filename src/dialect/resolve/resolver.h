@@ -389,7 +389,7 @@ class Resolver {
   void declare_postgres_type(const TableDefinition& table, ColumnDefinition& column);
   void avoid_numeric_affinity(ColumnDefinition& column);
   void translate_column_type(const std::string& table, const ColumnDefinition& column,
-                             bool is_in_primary_key);
+                             bool is_in_primary_key, bool is_rowid);
   void translate_default(ColumnDefinition& column);
 
   ResolverContext& context_;

@@ -52,21 +52,24 @@ bool declares_sequence(const TokenCursor& cursor, const ColumnDefinition& column
              {"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
 }
 
-// Whether `column` is an INTEGER or BIGINT key that can be stored as the rowid, which ignores a DEFAULT.
+// Whether `column` is an INTEGER or BIGINT key that can be stored as the rowid, which ignores any DEFAULT
+// but that of a serial or identity column.
 // `cursor` is behind the definition of `table`.
 bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, const ColumnDefinition& column) {
   const auto key = std::ranges::find(table.constraints, ConstraintKind::kPrimaryKey, &Constraint::kind);
   const bool is_integer =
       equals_ignoring_case(unquote_token(cursor.get_token(column.type_range.begin)), "INTEGER");
-  const bool is_bigint = column.type.type == Type::kInt8 && !column.type.resolves_as_int4;
-  if (!(is_integer || is_bigint) || !is_integer_type(column.type.type) || cursor.get_token(0).is("ALTER") ||
+  const bool has_sequence = declares_sequence(cursor, column);
+  const bool has_rowid_type = (column.type.type == Type::kInt8 && !column.type.resolves_as_int4) ||
+                              (column.type.type == Type::kInt4 && has_sequence);
+  if (!(is_integer || has_rowid_type) || !is_integer_type(column.type.type) || cursor.get_token(0).is("ALTER") ||
       key == table.constraints.end() || key->columns.size() != 1 ||
       !equals_ignoring_case(key->columns.front(), column.name) || cursor.peek_token().is("WITHOUT") ||
-      uses_key_default(cursor, column) || declares_sequence(cursor, column) || column.generated_value ||
+      uses_key_default(cursor, column) || column.generated_value ||
       (!key->is_table_constraint && cursor.get_token(key->range.end).is("DESC")))
     return false;
   // See RowObserver::check_new_table.
-  return is_integer || std::none_of(table.columns.data(), &column, [](const ColumnDefinition& earlier) {
+  return (is_integer && !has_sequence) || std::none_of(table.columns.data(), &column, [](const ColumnDefinition& earlier) {
            return earlier.generated_value.has_value();
          });
 }
@@ -331,10 +334,11 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   const bool is_strict_table = cursor_.get_token(0).is("ALTER")
                                    ? context_.schema.find_table(source.name)->is_strict
                                    : cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
+  // A STRICT table is SQLite's, and so are its few type names.
+  const bool has_postgres_types = cursor_.get_type_names() == TypeNames::kPostgres && !is_strict_table;
   for (ColumnDefinition& column : table.columns) {
     check_type_words(cursor_, column.type_range);
-    // A STRICT table is SQLite's, and so are its few type names.
-    if (cursor_.get_type_names() == TypeNames::kPostgres && !is_strict_table) {
+    if (has_postgres_types) {
       declare_postgres_type(table, column);
     } else {
       avoid_numeric_affinity(column);
@@ -349,7 +353,8 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   add_key_ranks(cursor_, rewriter_, table, context_.schema, context_.typing);
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
-    translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column));
+    translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column),
+                          has_postgres_types && !column.type_range.is_empty() && is_rowid_alias(cursor_, table, column));
     if (column.default_value) translate_default(column);
     if (column.generated_value) {
       resolve_immutable(*column.generated_value, [&] { resolve_expression(*column.generated_value, scope); });
@@ -379,7 +384,7 @@ void Resolver::declare_postgres_type(const TableDefinition& table, ColumnDefinit
       ((type.type == Type::kInterval || element_type == Type::kInterval) && contains_character(name, '(')))
     cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(name));
   if (is_rowid_alias(cursor_, table, column)) {
-    rewriter_.replace_range(range, format_rowid_type(type.type));
+    rewriter_.replace_range(range, format_rowid_type(type.type, declares_sequence(cursor_, column)));
   } else if (type.type == Type::kInterval || is_network_type(type.type) || element_type != Type::kUnknown) {
     rewriter_.replace_range(
         range, fmt::format("{} COLLATE {}", format_stored_type(type), find_collation({type})->name));
@@ -422,7 +427,7 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
 }
 
 void Resolver::translate_column_type(const std::string& table, const ColumnDefinition& column,
-                                     bool is_in_primary_key) {
+                                     bool is_in_primary_key, bool is_rowid) {
   const TokenRange range = column.type_range;
   const std::string first_name = range.is_empty() ? "" : unquote_token(cursor_.get_token(range.begin));
   const Token first_word{.text = first_name};
@@ -451,7 +456,7 @@ void Resolver::translate_column_type(const std::string& table, const ColumnDefin
       cursor_.throw_error(range.begin - 1, sqlstate::kDatatypeMismatch,
                           "a serial or identity column must have an integer type and no DEFAULT");
     }
-    if (type.type == Type::kInt8)
+    if (type.type == Type::kInt8 && !is_rowid)
       rewriter_.replace_range(
           range, first_word.is_any({"BIGSERIAL", "SERIAL8", "BIGINT", "INT8"}) ? "BIGINT" : "INT");
     rewriter_.erase_range(column.identity_range);

@@ -60,12 +60,15 @@ std::pair<std::string, std::string> format_null_key_check(const TableColumn& tar
   return {"ifnull(", fmt::format(", {})", format_null_key_error(target))};
 }
 
+bool needs_explicit_key(const TableColumn& column) {
+  return !column.rowid_table.empty() && !column.is_assigned_key &&
+         !find_column_sequence(column.rowid_table, column.name, column.default_expression);
+}
+
 // Makes an INSERT fail at its first row if it omits a rowid alias that must not be assigned.
 void refuse_omitted_key(const TokenCursor& cursor, Rewriter& rewriter, const Write& write, const Table& table,
                         std::span<const TableColumn> targets) {
-  const auto key = std::ranges::find_if(table.columns, [](const TableColumn& column) {
-    return !column.rowid_table.empty() && !column.is_assigned_key;
-  });
+  const auto key = std::ranges::find_if(table.columns, needs_explicit_key);
   if (key == table.columns.end() || find_by_name(targets, key->name) != nullptr) return;
   const std::string error = format_null_key_error(*key);
   if (write.source != nullptr)
@@ -397,9 +400,9 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
     const TableColumn* target = row.size() == targets.size() ? &targets[index] : nullptr;
     if (value.kind == ExpressionKind::kDefault) {
       const bool has_default = target != nullptr && !target->default_expression.empty() &&
-                               (target->rowid_table.empty() || !has_strict_typing() ||
+                               (!target->is_assigned_key || !has_strict_typing() ||
                                 !has_autoincrement_key(context_.schema, target->rowid_table));
-      const bool needs_key = target != nullptr && !target->rowid_table.empty() && !target->is_assigned_key;
+      const bool needs_key = target != nullptr && needs_explicit_key(*target);
       rewriter_.replace_range(value.range, needs_key     ? format_null_key_error(*target)
                                            : has_default ? "(" + target->default_expression + ")"
                                                          : "NULL");

@@ -134,10 +134,10 @@ TEST_F(LockTableTest, WaitingWritesPassTogetherBetweenHolders) {
   lock(4, 7, LockMode::kShare);
   lock(5, 7, LockMode::kWrite, LockWait::kImplicit);
   EXPECT_EQ(release_all(1), "2:granted 3:granted");
-  EXPECT_TRUE(try_write(9, 7, Index{3}));  // Or writes would keep each other in the queue for ever.
+  EXPECT_TRUE(try_write(9, 7, Index{8}));  // Or writes would keep each other in the queue for ever.
   EXPECT_EQ(release_all(2), "");
   EXPECT_EQ(release_all(3), "4:granted");
-  EXPECT_EQ(release_index_, Index{3});
+  EXPECT_EQ(release_index_, Index{8});
   EXPECT_EQ(release_all(4), "5:granted");
 }
 
@@ -156,7 +156,7 @@ TEST_F(LockTableTest, LockStopsTheWritesOfOthersUntilItsTimeout) {
 }
 
 TEST_F(LockTableTest, GrantCoversTheWritesBeforeTheStartOfTracking) {
-  for (const Index index : {Index{5}, Index{6}}) {
+  for (const Index index : {Index{6}, Index{7}}) {
     ASSERT_TRUE(locked_rows_.try_record_untracked_write(index));
     lock(1, 7);
     EXPECT_EQ(release_index_, index);

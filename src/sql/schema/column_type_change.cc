@@ -75,8 +75,10 @@ class TypeChange {
     const bool stays_rowid =
         find_rowid_alias(table) == &column && (new_type.type == Type::kInt4 || new_type.type == Type::kInt8);
     if (find_rowid_alias(table) == &column && !stays_rowid) release_rowid_alias(table);
+    const bool is_serial = has_serial_rowid_type(column.type_sql) ||
+                           find_column_sequence(table.name, column.name, column.default_sql);
     column.type_sql =
-        stays_rowid && !table.is_strict ? format_rowid_type(new_type.type) : new_column.type_sql;
+        stays_rowid && !table.is_strict ? format_rowid_type(new_type.type, is_serial) : new_column.type_sql;
     column.collation_sql = new_column.collation_sql;
     convert_default(column, new_type, type);
     if (keeps_rows) {

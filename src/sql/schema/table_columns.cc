@@ -43,14 +43,19 @@ void store_default(TransactionContext& context, const CatalogEntry& table, const
   if (!column.generated_sql.empty())
     throw_column_error(sqlstate::kSyntaxError, table, entry.name, "is a generated column");
   // The translation of a trigger has a copy of the default in place of the keyword DEFAULT.
-  const std::string old_default =
-      find_by_name(context.schema.find_table(table.name)->columns, entry.name)->default_expression;
-  std::vector<SchemaObject> triggers = list_column_users(context, table.name, entry.name);
+  const TableColumn current = *find_by_name(context.schema.find_table(table.name)->columns, entry.name);
+  const bool is_rowid = find_rowid_alias(definition) == &column;
+  // An INSERT that omits a rowid which SQLite must not assign is translated to an error, unless it has a sequence.
+  const bool affects_omission = is_rowid && !current.is_assigned_key;
+  std::vector<SchemaObject> triggers =
+      affects_omission ? context.schema.list_objects() : list_column_users(context, table.name, entry.name);
   std::erase_if(triggers, [&](const SchemaObject& object) {
-    return !find_trigger_targets(object, table.name).is_written || !may_contain_default(object, old_default);
+    return !find_trigger_targets(object, table.name).is_written ||
+           (!affects_omission && !may_contain_default(object, current.default_expression));
   });
-  // The rowid ignores a default.
-  if (!default_sql.empty() && find_rowid_alias(definition) == &column) release_rowid_alias(definition);
+  // The rowid ignores any other default.
+  const bool can_stay_rowid = affects_omission && find_column_sequence(table.name, entry.name, default_sql);
+  if (is_rowid && !default_sql.empty() && !can_stay_rowid) release_rowid_alias(definition);
   replace_default(column, entry, default_sql);
   write_stored_table(context, definition);
   check_new_object(context, load_table_object(context, table.name));
