@@ -232,7 +232,9 @@ std::string restore_plain_types(std::string_view text) {
     if (const std::optional<sql::Type> key_type = sql::find_rowid_type(type_sql);
         key_type && sql::find_column_sequence("", "", table.columns.front().default_sql)) {
       // The edit takes the next token too, since the type's comment lies between them.
-      edits.push_back({{begin, begin + 2}, fmt::format("{} {}", key_type == sql::Type::kInt4 ? "INT4" : "BIGINT", cursor.get_token(begin + 1).text)});
+      edits.push_back({{begin, begin + 2},
+                       fmt::format("{} {}", key_type == sql::Type::kInt4 ? "INT4" : "BIGINT",
+                                   cursor.get_token(begin + 1).text)});
       continue;
     }
     const sql::Type type = sql::parse_declared_type(type_sql).type;

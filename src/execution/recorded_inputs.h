@@ -60,8 +60,9 @@ class RecordingEnvironment final : public EntryEnvironment {
 
   // The execution then appends the first rows that it updates or deletes to `rows`.
   void list_updated_rows(std::vector<sql::Lock>& rows) { updated_rows_ = &rows; }
-  // The keys of a small sequence then leave its counter alone, so that an attempt that fails validation wastes
-  // none. The caller must pass `ranges` to RecordState::try_claim_values before it installs the attempt.
+  // The keys of a small sequence then leave its counter alone, so that an attempt that fails validation
+  // wastes none. The caller must pass `ranges` to RecordState::try_claim_values before it installs the
+  // attempt.
   void allow_unclaimed_draws(std::vector<UnclaimedValues>& ranges) { unclaimed_values_ = &ranges; }
 
   std::vector<sql::Lock>* find_updated_rows() override { return updated_rows_; }

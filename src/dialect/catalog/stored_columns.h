@@ -9,7 +9,8 @@ namespace quorate::sql {
 
 // SQLite makes a key an alias of the rowid only if its declared type is INTEGER. So a key of type kInt4 or
 // kInt8 is stored as INTEGER and a comment, whose syntax is part of the database format. Returns both.
-// The comment of a kInt4 key also says whether it `is_serial`: SQLite then never assigns it, even after DROP DEFAULT.
+// The comment of a kInt4 key also says whether it `is_serial`: SQLite then never assigns it, even after DROP
+// DEFAULT.
 std::string format_rowid_type(Type type, bool is_serial);
 bool has_serial_rowid_type(std::string_view table_sql);
 

@@ -388,8 +388,8 @@ class Resolver {
   void translate_columns(TableDefinition& table, Source source);
   void declare_postgres_type(const TableDefinition& table, ColumnDefinition& column);
   void avoid_numeric_affinity(ColumnDefinition& column);
-  void translate_column_type(const std::string& table, const ColumnDefinition& column,
-                             bool is_in_primary_key, bool is_rowid);
+  void translate_column_type(const std::string& table, const ColumnDefinition& column, bool is_in_primary_key,
+                             bool is_rowid);
   void translate_default(ColumnDefinition& column);
 
   ResolverContext& context_;

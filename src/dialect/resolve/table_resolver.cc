@@ -62,16 +62,16 @@ bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, con
   const bool has_sequence = declares_sequence(cursor, column);
   const bool has_rowid_type = (column.type.type == Type::kInt8 && !column.type.resolves_as_int4) ||
                               (column.type.type == Type::kInt4 && has_sequence);
-  if (!(is_integer || has_rowid_type) || !is_integer_type(column.type.type) || cursor.get_token(0).is("ALTER") ||
-      key == table.constraints.end() || key->columns.size() != 1 ||
+  if (!(is_integer || has_rowid_type) || !is_integer_type(column.type.type) ||
+      cursor.get_token(0).is("ALTER") || key == table.constraints.end() || key->columns.size() != 1 ||
       !equals_ignoring_case(key->columns.front(), column.name) || cursor.peek_token().is("WITHOUT") ||
       uses_key_default(cursor, column) || column.generated_value ||
       (!key->is_table_constraint && cursor.get_token(key->range.end).is("DESC")))
     return false;
   // See RowObserver::check_new_table.
-  return (is_integer && !has_sequence) || std::none_of(table.columns.data(), &column, [](const ColumnDefinition& earlier) {
-           return earlier.generated_value.has_value();
-         });
+  return (is_integer && !has_sequence) ||
+         std::none_of(table.columns.data(), &column,
+                      [](const ColumnDefinition& earlier) { return earlier.generated_value.has_value(); });
 }
 
 // A name for sqlite_schema under which SQLite's affinity changes no value of `type`.
@@ -353,8 +353,9 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   add_key_ranks(cursor_, rewriter_, table, context_.schema, context_.typing);
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
-    translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column),
-                          has_postgres_types && !column.type_range.is_empty() && is_rowid_alias(cursor_, table, column));
+    translate_column_type(
+        scope.sources.front().name, column, is_in_primary_key(table, column),
+        has_postgres_types && !column.type_range.is_empty() && is_rowid_alias(cursor_, table, column));
     if (column.default_value) translate_default(column);
     if (column.generated_value) {
       resolve_immutable(*column.generated_value, [&] { resolve_expression(*column.generated_value, scope); });

@@ -38,8 +38,8 @@ class LockedRows {
   void record_write(const std::vector<sql::Lock>* rows, Index index);
   void push_wait(RowWait wait) { waits_.push(std::move(wait)); }
 
-  // These are for the lock table. Until `end_time`, the writes of the row wait, except those of `sole_holder`.
-  // Returns an index that is at least that of the row's last write.
+  // These are for the lock table. Until `end_time`, the writes of the row wait, except those of
+  // `sole_holder`. Returns an index that is at least that of the row's last write.
   Index lock_row(const sql::LockKey& key, std::optional<LockOwner> sole_holder, TimePoint end_time);
   void unlock_row(const sql::LockKey& key);
   // Also unlocks all rows.

@@ -42,7 +42,8 @@ void LockRouter::receive_requests(NodeId peer, LockRequests requests) {
 
 void LockRouter::apply_fence(Term term, LockFence fence, execution::Task& task) {
   LockServer* server = find_server(term);
-  const bool is_admitted = server != nullptr ? server->admit_write(task, std::move(fence)) : !fence.is_required;
+  const bool is_admitted =
+      server != nullptr ? server->admit_write(task, std::move(fence)) : !fence.is_required;
   if (!is_admitted) task.replace_with_failure(make_lost_lock_error());
 }
 

@@ -59,9 +59,12 @@ void LockServer::start_row_wait(execution::RowWait wait, TimePoint now) {
   writer.tokens.push_back(std::move(wait.token));
   writer.operations.push_back({.operation = ReleaseLocks{.locks = wait.rows}});
   waiting_writes_[wait_id] = wait.id;
-  const int64_t timeout_ms = std::clamp<int64_t>((wait.end_time - now) / std::chrono::milliseconds(1), 1, INT32_MAX);
+  const int64_t timeout_ms =
+      std::clamp<int64_t>((wait.end_time - now) / std::chrono::milliseconds(1), 1, INT32_MAX);
   table_.acquire(owner, wait_id,
-                 {.locks = std::move(wait.rows), .wait = sql::LockWait::kImplicit, .timeout_ms = static_cast<uint64_t>(timeout_ms)},
+                 {.locks = std::move(wait.rows),
+                  .wait = sql::LockWait::kImplicit,
+                  .timeout_ms = static_cast<uint64_t>(timeout_ms)},
                  now);
 }
 

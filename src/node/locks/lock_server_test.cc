@@ -61,7 +61,8 @@ class LockLeaseTest : public testing::Test {
                           },
                       .get_installed_index = [this] { return installed_index_; },
                       .is_reachable = [this](NodeId id) { return get_node(id).is_connected; }},
-                     locked_rows_, installed_index_};
+                     locked_rows_,
+                     installed_index_};
 };
 
 TEST_F(LockLeaseTest, StallOfTheMasterEndsNoLease) {

@@ -16,7 +16,9 @@ constexpr Duration kIdleTrackingTime = std::chrono::seconds(10);
 }  // namespace
 
 LockTable::LockTable(execution::LockedRows& locked_rows, Index first_index, size_t max_lock_count)
-    : locked_rows_(locked_rows), max_lock_count_(max_lock_count), release_indexes_(kReleaseIndexCount, first_index) {}
+    : locked_rows_(locked_rows),
+      max_lock_count_(max_lock_count),
+      release_indexes_(kReleaseIndexCount, first_index) {}
 
 void LockTable::acquire(LockOwner owner_id, uint64_t request_id, AcquireLocks request, TimePoint now) {
   release(owner_id, {}, Index(), now);  // Ends a wait that its client has abandoned.

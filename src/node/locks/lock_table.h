@@ -38,7 +38,8 @@ class LockTable {
   };
 
   // The holders of earlier terms wrote at or below `first_index`.
-  LockTable(execution::LockedRows& locked_rows, Index first_index, size_t max_lock_count = sql::kMaxLockCount);
+  LockTable(execution::LockedRows& locked_rows, Index first_index,
+            size_t max_lock_count = sql::kMaxLockCount);
   LockTable(const LockTable&) = delete;
   ~LockTable() { locked_rows_.stop_tracking(); }
 

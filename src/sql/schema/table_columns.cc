@@ -45,7 +45,8 @@ void store_default(TransactionContext& context, const CatalogEntry& table, const
   // The translation of a trigger has a copy of the default in place of the keyword DEFAULT.
   const TableColumn current = *find_by_name(context.schema.find_table(table.name)->columns, entry.name);
   const bool is_rowid = find_rowid_alias(definition) == &column;
-  // An INSERT that omits a rowid which SQLite must not assign is translated to an error, unless it has a sequence.
+  // An INSERT that omits a rowid which SQLite must not assign is translated to an error, unless it has a
+  // sequence.
   const bool affects_omission = is_rowid && !current.is_assigned_key;
   std::vector<SchemaObject> triggers =
       affects_omission ? context.schema.list_objects() : list_column_users(context, table.name, entry.name);
