@@ -164,7 +164,8 @@ def test_commands_and_blocks_that_update_one_row_get_keys_in_commit_order(cluste
     def try_deposits():
         connection.execute(f"DELETE FROM {ledger}; UPDATE {account} SET balance = 0")
         with ThreadPoolExecutor(4) as pool:
-            return max(pool.map(deposit, cluster.nodes[:2] * 2, [True, True, False, False])) < LOCK_WAIT_TIMEOUT_S
+            durations = pool.map(deposit, cluster.nodes[:2] * 2, [True, True, False, False])
+            return max(durations) < LOCK_WAIT_TIMEOUT_S
 
     account = f"{ledger}_account"
     connection.execute(f"CREATE TABLE {account} AS SELECT 0 AS balance")

@@ -189,7 +189,13 @@ class TypeChange {
                            "a serial or identity column must have an integer type");
       replace_default(column, column_, format_sequence_call(*sequence, type.type));
       if (!identity) return;
-      set_sequence_options(*identity, {type.type, get_sequence_options(*identity).start});
+      SequenceOptions options = get_sequence_options(*identity);
+      // As in PostgreSQL, a bound that was the old type's follows the type.
+      if (options.declared_maximum == get_max_integer(options.type)) options.declared_maximum.reset();
+      if (options.declared_minimum == -get_max_integer(options.type) - 1)
+        options.declared_minimum = -get_max_integer(type.type) - 1;
+      options.type = type.type;
+      set_sequence_options(*identity, options);
       context_.schema.get_store().update_entry(*identity);
     } else if (!column.default_sql.empty()) {
       // As in PostgreSQL, a string has the old type, and any other default keeps its own.
