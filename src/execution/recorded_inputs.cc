@@ -88,6 +88,10 @@ int64_t RecordingEnvironment::draw_key(std::string_view name, sql::KeyDraw draw)
   return draw_sequence_value(name);
 }
 
+std::string RecordingEnvironment::get_master_answer(absl::FunctionRef<std::string()> compute) {
+  return record_answer(compute());
+}
+
 int64_t RecordingEnvironment::get_last_drawn_value(std::string_view name, int64_t count) {
   if (unclaimed_values_ != nullptr) {
     const auto range = std::ranges::find(*unclaimed_values_, name, &UnclaimedValues::name);

@@ -25,6 +25,11 @@ BENCH_RATE = os.environ.get("HISTORY_BENCH_RATE")
 # A node heals from these, so clients would not notice them.
 DEFECT_PATTERN = re.compile("check failed|has other effects|has diverged|differ from those|the nodes differ",
                             re.IGNORECASE)
+# The reasons for which `verify` may omit a node whose files were damaged.
+DAMAGE_PATTERN = re.compile(r"was not compared: .*(page \d+ of the source is damaged"
+                            "|the source has found damage in its data).*")
+RESTART_PATTERN = re.compile("was not compared: .*(does not answer|did not answer|has closed the session).*")
+REPAIR_MESSAGE = "because this node's data is damaged"
 
 
 @contextlib.contextmanager
@@ -38,14 +43,27 @@ def run_background_load(cluster):
 
 
 def try_verify(cluster, scratch_directory, damaged_names):
-    """Returns the report, or None if `verify` has found injected damage, which starts a repair."""
+    """Returns the report, or None if `verify` has met injected damage, or a restart that repairs it."""
+    repairing_names = {node.name for node in cluster.nodes if is_repairing(node.log_file.read_text())}
+    log_sizes = {node.name: len(node.log_file.read_text()) for node in cluster.nodes}
     command = [BINARY, "verify", "--config", cluster.config_file, "--scratch-dir", scratch_directory]
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if result.returncode == 0:
         return result.stdout
-    omitted_names = set(re.findall(r"node (\w+) was not compared", result.stdout))
-    assert omitted_names and omitted_names <= damaged_names and "differ" not in result.stdout, result.stdout
+    repairing_names.update(node.name for node in cluster.nodes
+                           if REPAIR_MESSAGE in node.log_file.read_text()[log_sizes[node.name]:])
+    problems = re.findall(r"(?m)^node (\w+) (.*)", result.stdout)
+    assert problems and "differ" not in result.stdout, result.stdout
+    for name, problem in problems:
+        assert name in damaged_names, result.stdout
+        assert DAMAGE_PATTERN.fullmatch(problem) or (
+            name in repairing_names and RESTART_PATTERN.fullmatch(problem)), result.stdout
     return None
+
+
+def is_repairing(log):
+    """Whether the node has begun a repair, and has not served since."""
+    return REPAIR_MESSAGE in log.rpartition("serves SQL")[2]
 
 
 @pytest.fixture

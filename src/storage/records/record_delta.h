@@ -9,7 +9,7 @@
 
 namespace quorate::storage {
 
-// Turns the export in `directory` into a delta: removes the request files that a store at `base_index` or
+// Turns the export in `directory` into a delta: removes the request records that a store at `base_index` or
 // later does not need. Does nothing while the export has request records of format version 1.
 void trim_record_export(const std::filesystem::path& directory, Index base_index);
 
