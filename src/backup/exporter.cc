@@ -40,6 +40,7 @@ class Exporter {
       return entry.name.starts_with(sql::kInternalPrefix) || entry.name.starts_with("sqlite_");
     });
     for (SchemaEntry& entry : schema) {
+      if (entry.type == "table") entry.sql = remove_dropped_columns(entry.sql);
       if (entry.type == "table" || entry.type == "index") entry.sql = remove_key_options(entry.sql);
       entry.sql = remove_error_checks(entry.type == "index" ? remove_key_collations(entry.sql) : entry.sql);
     }

@@ -3,16 +3,16 @@
 #include <algorithm>
 #include <ranges>
 
-#include "sql/schema/table_expressions.h"
+#include "backup/table_expressions.h"
 
 namespace quorate::backup {
 
 std::string clear_generated_expressions(std::string_view text, std::span<const std::string> columns) {
   std::string definition(text);
   if (columns.empty()) return definition;
-  std::vector<sql::TableExpression> expressions = sql::list_table_expressions(text);
+  std::vector<TableExpression> expressions = list_table_expressions(text);
   std::ranges::reverse(expressions);  // A replacement moves the text after it.
-  for (const sql::TableExpression& expression : expressions) {
+  for (const TableExpression& expression : expressions) {
     if (expression.keyword == "AS" && std::ranges::count(columns, expression.column) > 0)
       definition.replace(expression.offset, expression.size, "(NULL)");
   }

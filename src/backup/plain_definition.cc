@@ -217,6 +217,13 @@ std::string remove_key_options(std::string_view text) {
   return sql::apply_text_edits(cursor, edits);
 }
 
+std::string remove_dropped_columns(const std::string& text) {
+  if (text.find(sql::kDroppedColumnPrefix) == std::string::npos) return text;
+  sql::StoredTable table = sql::parse_stored_table(text);
+  sql::name_constraints(table, table.name);
+  return table.remove_dropped_columns() ? sql::format_stored_table(table) : text;
+}
+
 std::string restore_plain_types(std::string_view text) {
   TokenCursor cursor(text);
   std::vector<sql::TextEdit> edits;

@@ -29,4 +29,7 @@ std::string remove_key_collations(std::string_view index_text);
 // Makes ordinary unique keys of those with NULLS NOT DISTINCT or DEFERRABLE, in a table's or an index's text.
 std::string remove_key_options(std::string_view text);
 
+// Takes the text of a table. See sql::kDroppedColumnPrefix.
+std::string remove_dropped_columns(const std::string& text);
+
 }  // namespace quorate::backup

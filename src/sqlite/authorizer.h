@@ -7,6 +7,8 @@ namespace quorate::sql {
 
 // Starts the name of each table and trigger that the executor creates for itself.
 inline constexpr std::string_view kInternalPrefix = "quorate_internal_";
+// Starts the names of a ChangedRows' table and triggers. See patches/sqlite/tracking-trigger.patch.
+inline constexpr std::string_view kTrackerPrefix = "quorate_internal_tracker_";
 inline constexpr std::string_view kProcedureTable = "quorate_internal_procedures";
 inline constexpr std::string_view kSequenceTable = "quorate_internal_sequences";
 inline constexpr std::string_view kUserTable = "quorate_internal_users";

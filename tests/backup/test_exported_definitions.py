@@ -156,3 +156,18 @@ def test_export_has_enums_arrays_and_added_columns_as_plain_values(deploy, tmp_p
         rows = database.execute('SELECT status, duration, version FROM "audit.events"').fetchall()
         assert rows == [("paid", "1 day", 1), ("draft", None, 2)]
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def test_export_has_no_dropped_column_and_the_values_of_an_added_one(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("""
+        CREATE TABLE notes (secret TEXT, id INTEGER PRIMARY KEY, title TEXT UNIQUE);
+        INSERT INTO notes VALUES ('dropped value', 1, 'first');
+        ALTER TABLE notes DROP secret, ADD size INTEGER DEFAULT abs(-3) CHECK (size > 0)""")
+    path = tmp_path / "export.sqlite"
+    deployment.run_command("export", "--output", path)
+    assert b"dropped" not in path.read_bytes()
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert database.execute("SELECT * FROM notes").fetchall() == [(1, "first", 3)]
+    deployment.run_command("verify")

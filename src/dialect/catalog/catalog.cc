@@ -106,6 +106,7 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
                               std::span<const CatalogEntry* const> children) {
   StoredTable definition = parse_stored_table(sql);
   name_constraints(definition, table.name.name);
+  definition.remove_dropped_columns();
   for (size_t index = 0; index < table.columns.size(); ++index) {
     CatalogColumn& column = table.columns[index];
     const StoredColumn& stored = definition.columns.at(index);

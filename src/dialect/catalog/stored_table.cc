@@ -258,6 +258,10 @@ const StoredConstraint* StoredTable::find_primary_key() const {
   return key != constraints.end() ? &*key : nullptr;
 }
 
+bool StoredTable::remove_dropped_columns() {
+  return std::erase_if(columns, [](const StoredColumn& column) { return column.name.starts_with(kDroppedColumnPrefix); }) != 0;
+}
+
 StoredTable parse_stored_table(std::string_view sql) {
   TokenCursor cursor(sql);
   while (!cursor.accept_token("(")) cursor.read_token();

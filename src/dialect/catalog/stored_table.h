@@ -11,6 +11,10 @@ namespace quorate::sql {
 // Follows the stored text of a unique key that is INITIALLY DEFERRED.
 inline constexpr std::string_view kDeferredKeyComment = " /*quorate_deferred*/";
 
+// Starts the name of a column that has been dropped from a table with rows, whose records keep its field. Only
+// StoredTable, PRAGMA table_xinfo and RowObserver have such columns. See patches/sqlite/dropped-column.patch.
+inline constexpr std::string_view kDroppedColumnPrefix = "quorate_internal_dropped_";
+
 // A member whose name ends in _sql is text of the definition, or empty if it lacks that clause.
 struct StoredColumn {
   std::string name;
@@ -59,6 +63,8 @@ struct StoredTable {
   std::string unquoted_name;
 
   const StoredConstraint* find_primary_key() const;
+  // Returns whether there were any.
+  bool remove_dropped_columns();
 };
 
 StoredTable parse_stored_table(std::string_view sql);

@@ -4,11 +4,9 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
-#include "dialect/signatures/volatility.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "sql/schema/dependents.h"
-#include "sql/schema/table_expressions.h"
 #include "sql/writes/zone_dependent_keys.h"
 
 namespace quorate::sql {
@@ -102,42 +100,6 @@ void check_new_object(TransactionContext& context, const SchemaObject& object) {
     Error error = exception.get_error();
     error.position = 0;
     throw SqlException(std::move(error));
-  }
-}
-
-void check_added_column(TransactionContext& context, const SchemaObject& old_table) {
-  const TableColumn& column = context.schema.find_table(old_table.name)->columns.back();
-  const auto check_rows = [&](std::string_view condition, const char* code, std::string_view constraint) {
-    const std::string query =
-        fmt::format("SELECT 1 FROM {} WHERE NOT {} LIMIT 1", quote_identifier(old_table.name), condition);
-    if (context.connection.run_query(query).empty()) return;
-    throw SqlException(code, fmt::format(R"({} constraint of column "{}" is violated by some row)",
-                                         constraint, column.name));
-  };
-  // PostgreSQL evaluates such a default even if there is no row.
-  if (contains_character(column.default_expression, '(') &&
-      find_volatility(column.default_expression, context.schema) == Volatility::kNone) {
-    context.connection.run_query("SELECT " + column.default_expression);
-  }
-  // SQLite would answer IS NULL from the constraint.
-  if (column.is_not_null) {
-    std::string condition = fmt::format("(typeof({}) <> 'null')", quote_identifier(column.name));
-    // A default is the same in all rows.
-    if (!column.is_generated)
-      condition = fmt::format("(SELECT {} FROM {} LIMIT 1)", condition, quote_identifier(old_table.name));
-    check_rows(condition, sqlstate::kNotNullViolation, "not-null");
-  }
-  const std::string sql = get_text(context.connection.run_query(
-      "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?1", {old_table.name})[0][0]);
-  std::set<std::string> earlier_checks;
-  for (const TableExpression& expression : list_table_expressions(old_table.sql)) {
-    if (expression.keyword == "CHECK")
-      earlier_checks.insert(old_table.sql.substr(expression.offset, expression.size));
-  }
-  for (const TableExpression& expression : list_table_expressions(sql)) {
-    const std::string text = sql.substr(expression.offset, expression.size);
-    if (expression.keyword == "CHECK" && !earlier_checks.contains(text))
-      check_rows(text, sqlstate::kCheckViolation, "check");
   }
 }
 

@@ -8,9 +8,6 @@ namespace quorate::sql {
 // Checks an object that has just been created, or a table that has just got a column.
 void check_new_object(TransactionContext& context, const SchemaObject& object);
 
-// Throws unless the rows satisfy the constraints of the column that has been added to `old_table`.
-void check_added_column(TransactionContext& context, const SchemaObject& old_table);
-
 // Throws unless each foreign key of `table`, other than `earlier_keys`, refers to a unique key of
 // comparable types.
 void check_foreign_keys(TransactionContext& context, const std::string& table,

@@ -13,6 +13,7 @@
 #include "sql/schema/definition_support.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/stored_definition.h"
+#include "sql/schema/table_storage.h"
 
 namespace quorate::sql {
 namespace {
@@ -190,10 +191,8 @@ void record_new_object(TransactionContext& context, const SchemaObject& object, 
 }
 
 void record_added_column(TransactionContext& context, const std::string& table, std::string_view text) {
-  const bool has_rows =
-      !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty();
   record_table_parts(context, context.schema.get_store().synchronize_relation(table),
-                     parse_table_element(text), has_rows);
+                     parse_table_element(text), has_rows(context, table));
 }
 
 void follow_table_rename(TransactionContext& context, const std::string& table,

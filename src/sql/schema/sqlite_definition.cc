@@ -2,10 +2,9 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
-#include "dialect/signatures/volatility.h"
 #include "sql/request_ids/former_tables.h"
+#include "sql/schema/added_column.h"
 #include "sql/schema/alteration_check.h"
-#include "sql/schema/constraint_change.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
@@ -14,51 +13,9 @@
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
-#include "sql/writes/reference_check.h"
 
 namespace quorate::sql {
 namespace {
-
-// The SET clause that gives existing rows their value of the last column, which has just been added. Empty if
-// SQLite supplies that value when it reads a row, as for a constant default.
-std::string format_column_assignment(TransactionContext& context, const Table& table) {
-  Connection& connection = context.connection;
-  const TableColumn& column = table.columns.back();
-  if (column.is_generated) {
-    if (run_pragma(connection, "table_xinfo", table.name).back()[kColumnHidden] == Value(kVirtualColumn))
-      return "";
-    return fmt::format(
-        "{0} = {0}",
-        quote_identifier(std::ranges::find(table.columns, false, &TableColumn::is_generated)->name));
-  }
-  if (column.default_expression.empty()) return "";
-  const std::string name = quote_identifier(column.name);
-  // The expression may end in a line comment.
-  const std::string value = fmt::format("({}\n)", column.default_expression);
-  const std::vector<Row> rows =
-      connection.run_query(fmt::format("SELECT {} FROM {} LIMIT 1", name, quote_identifier(table.name)));
-  if (rows.empty() || rows[0][0] != Value()) return "";
-  const bool is_null = find_volatility(value, context.schema) == Volatility::kNone &&
-                       connection.run_query("SELECT " + value)[0][0] == Value();
-  return is_null ? "" : fmt::format("{} = {}", name, value);
-}
-
-void complete_added_column(TransactionContext& context, const SchemaObject& old_table,
-                           std::span<const ForeignKey> earlier_keys, const std::string& constraints) {
-  const std::string& name = old_table.name;
-  check_new_object(context, old_table);
-  if (const std::string assignment = format_column_assignment(context, *context.schema.find_table(name));
-      !assignment.empty())
-    run_unchecked_write(
-        context, fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {}", quote_identifier(name), assignment));
-  check_added_column(context, old_table);
-  if (!constraints.empty()) append_constraints(context, name, constraints);
-  check_foreign_keys(context, name, earlier_keys);
-  if (const TableColumn& column = context.schema.find_table(name)->columns.back();
-      column.is_generated || !column.default_expression.empty()) {
-    check_column_references(context, name, column.name);
-  }
-}
 
 // SQLite knows no key or sequence by its name. Returns false if IF NOT EXISTS skips the statement.
 bool check_created_name(TransactionContext& context, const Translation& translation) {

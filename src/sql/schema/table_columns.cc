@@ -7,11 +7,13 @@
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "sql/request_ids/former_tables.h"
+#include "sql/schema/added_column.h"
 #include "sql/schema/alteration_check.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/object_drop.h"
+#include "sql/schema/row_rules.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/stored_definition.h"
@@ -62,7 +64,7 @@ void change_nullability(TransactionContext& context, const CatalogEntry& table, 
   StoredTable definition = load_stored_table(context, table.name);
   StoredColumn& column = *find_by_name(definition.columns, entry.name);
   if (is_not_null) {
-    check_no_nulls(context, table.name, entry.name);
+    if (column.not_null_sql.empty()) check_no_nulls(context, table.name, entry.name);
   } else if (const StoredConstraint* key = definition.find_primary_key();
              key != nullptr && key->has_column(entry.name)) {
     throw_column_error(sqlstate::kInvalidTableDefinition, table, entry.name, "is in a primary key");
@@ -162,6 +164,27 @@ void drop_dependents(TransactionContext& context, const CatalogEntry& table, con
   }
 }
 
+// `text` is the statement for SQLite, which would rewrite every row. Nothing may depend on the column.
+void remove_column(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& entry,
+                   const std::string& text) {
+  StoredTable definition = load_stored_table(context, table.name);
+  StoredColumn& column = *find_by_name(definition.columns, entry.name);
+  const auto is_other_plain_column = [&](const StoredColumn& other) {
+    return &other != &column && other.generated_sql.empty() && !other.name.starts_with(kDroppedColumnPrefix);
+  };
+  if (std::ranges::none_of(definition.columns, is_other_plain_column)) {
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       fmt::format("cannot drop column {}: a table needs a column that is not generated",
+                                   quote_for_message(entry.name)));
+  }
+  const bool keeps_field = has_rows(context, table.name) && (column.generated_sql.empty() || column.is_stored);
+  if (keeps_field)
+    column = {.name = fmt::format("{}{}", kDroppedColumnPrefix, entry.number), .type_sql = definition.is_strict ? "ANY" : ""};
+  // SQLite would also drop a check of other columns that is written beside this one.
+  write_stored_table(context, definition);
+  if (!keeps_field) remove_error_position([&] { run_sqlite_alteration(context, table.name, text); });
+}
+
 }  // namespace
 
 std::vector<SchemaObject> list_column_indexes(TransactionContext& context, const CatalogEntry& table,
@@ -213,6 +236,12 @@ void add_column(TransactionContext& context, const CatalogEntry& table, std::str
     run_sqlite_alteration(context, table.name, std::string(statement));
   }
   record_added_column(context, table.name, definition);
+  // ROLLBACK TO lets an OID be used again.
+  const int64_t oid = get_column_entry(context, table, column).oid;
+  context.rows.clear_layouts();
+  context.rows.get_uniform_column_oids().erase(oid);
+  if (has_uniform_values(context, context.schema.find_table(table.name)->columns.back()))
+    context.rows.get_uniform_column_oids().insert(oid);
   refresh_whole_rows(context, table.name);
 }
 
@@ -235,10 +264,8 @@ void drop_column(TransactionContext& context, const CatalogEntry& table, const s
   for (const StoredConstraint& constraint : load_stored_table(context, table.name).constraints) {
     if (constraint.has_column(column)) drop_constraint(context, table.name, constraint.name, cascades);
   }
-  // SQLite would drop a check of other columns that is written beside this one.
-  write_stored_table(context, load_stored_table(context, table.name));
   follow_column_change(context, table, column, "");
-  remove_error_position([&] { run_sqlite_alteration(context, table.name, text); });
+  remove_column(context, table, entry, text);
   context.schema.get_store().synchronize_relation(table.name);
 }
 
@@ -295,11 +322,7 @@ void set_column_default(TransactionContext& context, const CatalogEntry& table, 
 }
 
 void check_no_nulls(TransactionContext& context, const std::string& table, const std::string& column) {
-  if (context.connection
-          .run_query(fmt::format("SELECT 1 FROM {} WHERE {} IS NULL LIMIT 1", quote_identifier(table),
-                                 quote_identifier(column)))
-          .empty())
-    return;
+  if (!has_violating_row(context, make_not_null_rule(table, column))) return;
   Error error{.sqlstate = sqlstate::kNotNullViolation,
               .message = fmt::format("column {} of relation {} contains null values",
                                      quote_for_message(column), quote_for_message(table))};

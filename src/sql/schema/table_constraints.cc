@@ -7,10 +7,10 @@
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/row_rules.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_storage.h"
 #include "sql/writes/deferrable_keys.h"
-#include "sql/writes/reference_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -134,14 +134,7 @@ void validate_constraint(TransactionContext& context, const std::string& table,
     return;
   }
   const bool is_check = constraint.kind == ConstraintKind::kCheck;
-  const auto is_constraint = [&](const ForeignKey& key) {
-    return equals_ignoring_case(key.parent, constraint.referenced_table) &&
-           std::ranges::equal(key.columns, constraint.columns, equals_ignoring_case);
-  };
-  const std::string query = is_check ? fmt::format("SELECT 1 FROM {} WHERE NOT {} LIMIT 1",
-                                                   quote_identifier(table), constraint.condition_sql)
-                                     : format_orphan_query(context.schema, table, is_constraint);
-  if (context.connection.run_query(query).empty()) return;
+  if (!has_violating_row(context, make_constraint_rule(context.schema, table, constraint))) return;
   Error error{.sqlstate = is_check ? sqlstate::kCheckViolation : sqlstate::kForeignKeyViolation,
               .message = fmt::format("{} constraint {} of relation {} is violated by some row",
                                      is_check ? "check" : "foreign key", quote_for_message(constraint.name),

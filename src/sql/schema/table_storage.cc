@@ -96,6 +96,10 @@ void name_added_constraint(TransactionContext& context, StoredTable& table, Stor
   generate_free_names(context, table, name);
 }
 
+bool has_rows(TransactionContext& context, const std::string& table) {
+  return !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty();
+}
+
 StoredColumn* find_rowid_alias(StoredTable& table) {
   const StoredConstraint* key = table.find_primary_key();
   if (!table.has_rowid || key == nullptr || key->columns.size() != 1) return nullptr;
@@ -136,6 +140,7 @@ void rebuild_table(TransactionContext& context, StoredTable table, const std::st
   const Row position =
       connection.run_query("SELECT rowid FROM sqlite_schema WHERE type = 'table' AND name = ?1", {name})
           .at(0);
+  table.remove_dropped_columns();
   for (StoredColumn& definition : table.columns) definition.missing_sql.clear();
 
   // With these options, the references of other objects keep the table's name.

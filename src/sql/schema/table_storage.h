@@ -16,6 +16,8 @@ void name_new_constraints(TransactionContext& context, const std::string& table)
 // Names the constraints of `table` that lack a name, and checks the name of `added` against all others.
 void name_added_constraint(TransactionContext& context, StoredTable& table, StoredConstraint added);
 
+bool has_rows(TransactionContext& context, const std::string& table);
+
 // Returns the column that is an alias of the rowid, or null.
 StoredColumn* find_rowid_alias(StoredTable& table);
 // Gives the key of `table` a type and a constraint under which it is an ordinary column.

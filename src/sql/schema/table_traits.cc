@@ -2,6 +2,7 @@
 
 #include "dialect/syntax/table_names.h"
 #include "sql/schema/schema_cache.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,6 +48,7 @@ std::vector<ForeignKey> load_foreign_keys(Connection& connection, const std::str
   }
   for (ForeignKey& key : keys) {
     if (!key.parent_columns.empty()) continue;
+    key.refers_to_primary_key = true;
     std::vector<Row> columns = run_pragma(connection, "table_xinfo", key.parent);
     const auto get_rank = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]); };
     std::ranges::sort(columns, {}, get_rank);
@@ -63,7 +65,8 @@ TableTraits load_table_traits(Connection& connection, const std::string& table) 
   traits.has_self_reference = std::ranges::any_of(
       traits.foreign_keys, [&](const ForeignKey& key) { return equals_ignoring_case(key.parent, table); });
   for (const Row& row : connection.run_query(
-           "SELECT type, sql FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE", {table})) {
+           "SELECT type, sql, name FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE", {table})) {
+    if (get_text(row[2]).starts_with(kTrackerPrefix)) continue;
     const std::string sql = get_text(row[1]);
     traits.is_view |= get_text(row[0]) == "view";
     traits.may_replace_rows |= has_replace_clause(sql);

@@ -8,6 +8,7 @@ struct ForeignKey {
   std::vector<std::string> columns;
   std::string parent;
   std::vector<std::string> parent_columns;  // Empty if it names none and the parent has no primary key.
+  bool refers_to_primary_key = false;       // It names none.
   // An action is CASCADE, SET NULL or SET DEFAULT.
   bool has_update_action = false;
   bool has_delete_action = false;

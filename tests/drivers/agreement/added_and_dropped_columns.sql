@@ -29,3 +29,17 @@ CREATE TABLE c (id INT REFERENCES w (id)); ALTER TABLE w DROP id;
 CREATE TABLE c (id INT UNIQUE, parent INT REFERENCES c (id)); ALTER TABLE c DROP id;
 CREATE TABLE c (a BIGINT, b TEXT, FOREIGN KEY (a, b) REFERENCES reports (user_id, title)); ALTER TABLE reports DROP title;
 CREATE TABLE c (a INT UNIQUE, b INT, CHECK (a < b), CHECK (b > 0)); ALTER TABLE c DROP a; INSERT INTO c VALUES (0);
+-- expect: answer
+CREATE TABLE items (x TEXT, k INT PRIMARY KEY, y INT); INSERT INTO items VALUES ('a', 1, 2); ALTER TABLE items DROP x; INSERT INTO items VALUES (3, 4); INSERT INTO items SELECT k + 10, y FROM items; UPDATE items SET y = y + 1 WHERE k = 1; SELECT *, to_jsonb(items) FROM items ORDER BY k;
+CREATE TABLE items (k INT PRIMARY KEY, x TEXT, y TEXT COLLATE "C"); INSERT INTO items VALUES (1, 'a', 'b'); ALTER TABLE items DROP x, ADD x INT DEFAULT 5; INSERT INTO items VALUES (1, 'c', 6), (2, 'd', DEFAULT) ON CONFLICT (k) DO UPDATE SET y = excluded.y RETURNING *;
+CREATE TABLE items (k INT, x INT, y INT); INSERT INTO items VALUES (1, 2, 3); CREATE TABLE copies AS SELECT * FROM items; ALTER TABLE items DROP x; ALTER TABLE copies DROP y; INSERT INTO copies SELECT * FROM items; SELECT * FROM items NATURAL JOIN copies ORDER BY x;
+CREATE TABLE items (k INT, x INT GENERATED ALWAYS AS (k * 2) STORED, y INT); INSERT INTO items (k, y) VALUES (1, 2); ALTER TABLE items DROP x; INSERT INTO items VALUES (3, 4); ALTER TABLE items ALTER y TYPE TEXT; CREATE TABLE copies (LIKE items); INSERT INTO copies SELECT * FROM items; SELECT * FROM copies ORDER BY k;
+CREATE TABLE items (k INT, x INT, y INT DEFAULT 7); INSERT INTO items VALUES (1, 2, 3); ALTER TABLE items DROP x; SELECT column_name::text, ordinal_position::int, column_default::text FROM information_schema.columns WHERE table_name = 'items' ORDER BY 2;
+CREATE TABLE items (k INT); INSERT INTO items VALUES (1); ALTER TABLE items ADD a TIMESTAMPTZ NOT NULL DEFAULT now(), ADD b FLOAT DEFAULT 1 / 3.0::float, ADD c BYTEA DEFAULT decode('00ff', 'hex'), ADD d TEXT DEFAULT upper('it''s'), ADD e NUMERIC DEFAULT round(1.005, 2), ADD f JSONB DEFAULT jsonb_build_object('a', 1), ADD g INT[] DEFAULT ARRAY[1, 2], ADD h FLOAT DEFAULT '-Infinity'::float * 2; INSERT INTO items (k) VALUES (2); SELECT k, a = now(), b, c, d, e, f, g, h FROM items ORDER BY k;
+CREATE TABLE items (k INT); INSERT INTO items VALUES (1); ALTER TABLE items ADD a TEXT DEFAULT lower('A'); ALTER TABLE items ALTER a SET DEFAULT 'b'; INSERT INTO items (k) VALUES (2); ALTER TABLE items ALTER a DROP DEFAULT; INSERT INTO items (k) VALUES (3); CREATE INDEX ON items (a); SELECT k, a, (SELECT k FROM items WHERE a = 'a') AS first FROM items ORDER BY k;
+-- expect: error
+CREATE TABLE items (k INT, x INT); INSERT INTO items VALUES (1, 2); ALTER TABLE items DROP x; INSERT INTO items VALUES (1, 2);
+CREATE TABLE items (k INT); INSERT INTO items VALUES (1), (2); ALTER TABLE items ADD x INT DEFAULT abs(-1) CHECK (x >= k);
+CREATE TABLE items (k INT); INSERT INTO items VALUES (1), (2); ALTER TABLE items ADD x INT DEFAULT 1; UPDATE items SET x = NULL WHERE k = 2; ALTER TABLE items ALTER x SET NOT NULL;
+CREATE TABLE items (k INT PRIMARY KEY); INSERT INTO items VALUES (1), (2); ALTER TABLE items ADD x INT DEFAULT 3, ADD FOREIGN KEY (x) REFERENCES items;
+CREATE TABLE parents (a INT PRIMARY KEY, b INT UNIQUE); INSERT INTO parents VALUES (1, 2); CREATE TABLE items (k INT REFERENCES parents); INSERT INTO items VALUES (1); ALTER TABLE items ADD FOREIGN KEY (k) REFERENCES parents (b);

@@ -1,10 +1,12 @@
-#include "sql/schema/table_expressions.h"
+#include "backup/table_expressions.h"
 
 #include "dialect/syntax/table_names.h"
 #include "dialect/syntax/token_cursor.h"
 
-namespace quorate::sql {
+namespace quorate::backup {
 namespace {
+
+using sql::Token, sql::TokenCursor, sql::TokenRange;
 
 bool starts_call(const Token& token, const Token& next) {
   return token.is_identifier() && !token.is("CAST") && next.is("(");
@@ -14,14 +16,14 @@ bool is_constant(const TokenCursor& cursor, TokenRange range) {
   constexpr uint32_t kMaxLiteralTokenCount = 4;  // As in (-1).
   return range.end - range.begin <= kMaxLiteralTokenCount ||
          (cursor.get_token(range.begin + 1).is_any({"CAST", "(", "-", "+"}) &&
-          !has_token(cursor.get_text(range), starts_call));
+          !sql::has_token(cursor.get_text(range), starts_call));
 }
 
 }  // namespace
 
-std::vector<TableExpression> list_table_expressions(std::string_view sql) {
+std::vector<TableExpression> list_table_expressions(std::string_view text) {
   std::vector<TableExpression> expressions;
-  TokenCursor cursor(sql);
+  TokenCursor cursor(text);
   while (!cursor.accept_token("(")) cursor.read_token();
   for (std::string column = unquote_token(cursor.peek_token()); !cursor.is_at_end();) {
     const Token& token = cursor.read_token();
@@ -31,17 +33,11 @@ std::vector<TableExpression> list_table_expressions(std::string_view sql) {
     cursor.skip_parentheses();
     const TokenRange range = cursor.get_range_from(begin);
     if (token.is_any({"CHECK", "AS"}) || (token.is("DEFAULT") && !is_constant(cursor, range))) {
-      expressions.push_back({to_upper(token.text), column, cursor.get_offset(cursor.get_token(begin)),
+      expressions.push_back({sql::to_upper(token.text), column, cursor.get_offset(cursor.get_token(begin)),
                              cursor.get_text(range).size()});
     }
   }
   return expressions;
 }
 
-std::vector<TableExpression> list_table_checks(std::string_view sql) {
-  std::vector<TableExpression> expressions = list_table_expressions(sql);
-  std::erase_if(expressions, [](const TableExpression& expression) { return expression.keyword != "CHECK"; });
-  return expressions;
-}
-
-}  // namespace quorate::sql
+}  // namespace quorate::backup

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-namespace quorate::sql {
+namespace quorate::backup {
 
 // The parenthesized expression of a CHECK, DEFAULT or AS clause in the text of a table.
 struct TableExpression {
@@ -14,7 +14,6 @@ struct TableExpression {
 };
 
 // Leaves out constant defaults: rows that are older than their column read its value from that text.
-std::vector<TableExpression> list_table_expressions(std::string_view sql);
-std::vector<TableExpression> list_table_checks(std::string_view sql);
+std::vector<TableExpression> list_table_expressions(std::string_view text);
 
-}  // namespace quorate::sql
+}  // namespace quorate::backup
