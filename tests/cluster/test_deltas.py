@@ -104,15 +104,13 @@ def test_diverged_node_compares_its_pages(deployment):
     check_node(deployment, make_requests("early", range(1, 100)))
 
 
-def has_installed_delta(node):
-    """Whether a start has begun from a later state than the start before the first transfer.
+def has_installed_delta(node, missed_index):
+    """Whether a start has begun from a checkpoint at or after missed_index, which no log reaches any more.
 
     A kill can fall between the end of the transfer and the log line that reports it.
     """
-    before, _, after = node.read_log().partition("fetching a snapshot")
-    pattern = r"replayed the log to index (\d+), from (\d+)"
-    log_end = int(re.findall(pattern, before)[-1][0])
-    return any(int(checkpoint_index) > log_end for _, checkpoint_index in re.findall(pattern, after))
+    checkpoint_indexes = re.findall(r"replayed the log to index \d+, from (\d+)", node.read_log())
+    return any(int(index) >= missed_index for index in checkpoint_indexes)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -121,18 +119,20 @@ def test_kills_during_a_delta_and_its_installation_leave_identical_pages(deploym
     master, _, node = deployment.nodes
     requests = make_requests("late", generator.sample(range(1, ROW_COUNT), 3000))
     run_requests(master, requests)
+    missed_index = master.get_status()["commit_index"]
     trim_logs(deployment)
     paths = ["incoming/page_delta/pages", "incoming/records", "complete", "complete/page_delta"]
     for round_number, path in enumerate(paths * 2):
         deployment.start_node(node)
         deadline = time.monotonic() + 20
         while not (node.data_directory / path).exists() and time.monotonic() < deadline:
-            if has_installed_delta(node):
+            assert not (node.data_directory / "incoming/pages").exists(), "it receives a full copy"
+            if has_installed_delta(node, missed_index):
                 break
         time.sleep(generator.random() * 0.1)
         deployment.kill_node(node)
         run_requests(master, make_requests(round_number, generator.sample(range(1, ROW_COUNT), 50)))
     deployment.start_node(node)
-    wait_until(lambda: has_installed_delta(node) and node.is_healthy(), "c1 serves")
+    wait_until(lambda: has_installed_delta(node, missed_index) and node.is_healthy(), "c1 serves")
     assert not re.search("full copy|discarding|after a failure", node.read_log())
     check_node(deployment, requests)

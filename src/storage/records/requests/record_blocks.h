@@ -26,6 +26,8 @@ class BlockWriter {
   uint64_t add_write(const RequestWrite& write);
   // Requires that the writer has had no add_write.
   void add_file(const ImmutableFile& file);
+  // Requires the same. Adds the blocks of `file` from the first that has a write after `index`.
+  void add_blocks_after(const ImmutableFile& file, Index index);
   // See FileWriter::finish_file.
   std::shared_ptr<ImmutableFile> finish_file();
 
@@ -35,6 +37,7 @@ class BlockWriter {
   FileWriter writer_;
   FileWriter::Region region_{writer_, 0};
   std::string block_;
+  bool needs_padding_ = false;
   Index last_index_;  // In `block_`.
 };
 
