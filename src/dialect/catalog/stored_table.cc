@@ -259,7 +259,9 @@ const StoredConstraint* StoredTable::find_primary_key() const {
 }
 
 bool StoredTable::remove_dropped_columns() {
-  return std::erase_if(columns, [](const StoredColumn& column) { return column.name.starts_with(kDroppedColumnPrefix); }) != 0;
+  return std::erase_if(columns, [](const StoredColumn& column) {
+           return column.name.starts_with(kDroppedColumnPrefix);
+         }) != 0;
 }
 
 StoredTable parse_stored_table(std::string_view sql) {

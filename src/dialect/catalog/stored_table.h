@@ -11,8 +11,9 @@ namespace quorate::sql {
 // Follows the stored text of a unique key that is INITIALLY DEFERRED.
 inline constexpr std::string_view kDeferredKeyComment = " /*quorate_deferred*/";
 
-// Starts the name of a column that has been dropped from a table with rows, whose records keep its field. Only
-// StoredTable, PRAGMA table_xinfo and RowObserver have such columns. See patches/sqlite/dropped-column.patch.
+// Starts the name of a column that has been dropped from a table with rows, whose records keep its field.
+// Only StoredTable, PRAGMA table_xinfo and RowObserver have such columns. See
+// patches/sqlite/dropped-column.patch.
 inline constexpr std::string_view kDroppedColumnPrefix = "quorate_internal_dropped_";
 
 // A member whose name ends in _sql is text of the definition, or empty if it lacks that clause.

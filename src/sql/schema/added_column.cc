@@ -18,9 +18,11 @@ namespace {
 
 std::string format_literal(const Value& value) {
   return std::visit(
-      Overloaded{[](Null) { return std::string("NULL"); }, [](int64_t number) { return fmt::to_string(number); },
+      Overloaded{[](Null) { return std::string("NULL"); },
+                 [](int64_t number) { return fmt::to_string(number); },
                  [](double number) {
-                   return std::isinf(number) ? std::string(number < 0 ? "-9e999" : "9e999") : fmt::format("{:.17e}", number);
+                   return std::isinf(number) ? std::string(number < 0 ? "-9e999" : "9e999")
+                                             : fmt::format("{:.17e}", number);
                  },
                  [](const std::string& text) { return quote_literal(text); },
                  [](const Blob& blob) { return fmt::format("x'{}'", absl::BytesToHexString(blob.bytes)); }},
@@ -34,8 +36,8 @@ std::string enclose_default(const TableColumn& column) {
 
 void update_all_rows(TransactionContext& context, const std::string& table, const std::string& column,
                      const std::string& value) {
-  run_unchecked_write(context, fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {} = {}", quote_identifier(table),
-                                           quote_identifier(column), value));
+  run_unchecked_write(context, fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {} = {}",
+                                           quote_identifier(table), quote_identifier(column), value));
 }
 
 // Stores the default's value once, in the table's text.
@@ -44,8 +46,10 @@ void assign_uniform_value(TransactionContext& context, const std::string& table,
   // PostgreSQL evaluates it even if there is no row.
   const Value value = context.connection.run_query("SELECT " + enclose_default(column)).at(0).at(0);
   const auto is_assigned = [&] {
-    const std::vector<Row> rows = context.connection.run_query(
-        fmt::format("SELECT {} IS ?1 FROM {} LIMIT 1", quote_identifier(column.name), quote_identifier(table)), {value});
+    const std::vector<Row> rows =
+        context.connection.run_query(fmt::format("SELECT {} IS ?1 FROM {} LIMIT 1",
+                                                 quote_identifier(column.name), quote_identifier(table)),
+                                     {value});
     return rows.empty() || rows[0][0] == Value(int64_t{1});
   };
   if (is_assigned()) return;  // SQLite evaluates a literal by itself.
@@ -59,7 +63,8 @@ void assign_uniform_value(TransactionContext& context, const std::string& table,
   if (!is_assigned()) update_all_rows(context, table, column.name, enclose_default(column));
 }
 
-void assign_computed_values(TransactionContext& context, const std::string& table, const TableColumn& column) {
+void assign_computed_values(TransactionContext& context, const std::string& table,
+                            const TableColumn& column) {
   if (!column.is_generated) return update_all_rows(context, table, column.name, enclose_default(column));
   if (!load_stored_table(context, table).columns.back().is_stored) return;
   const std::string plain_column =
@@ -73,13 +78,15 @@ void check_rows(TransactionContext& context, const SchemaObject& old_table, cons
     return scan_for_violation(context, rule, has_uniform_values(context, column) && rule.columns.size() == 1);
   };
   const auto throw_violation = [&](const char* code, std::string_view constraint) {
-    throw SqlException(code, fmt::format(R"({} constraint of column "{}" is violated by some row)", constraint, column.name));
+    throw SqlException(code, fmt::format(R"({} constraint of column "{}" is violated by some row)",
+                                         constraint, column.name));
   };
   if (column.is_not_null && is_violated(make_not_null_rule(table, column.name)))
     throw_violation(sqlstate::kNotNullViolation, "not-null");
   const std::vector<StoredConstraint> old_constraints = parse_stored_table(old_table.sql).constraints;
   for (const StoredConstraint& constraint : load_stored_table(context, table).constraints) {
-    if (constraint.kind != ConstraintKind::kCheck || std::ranges::count(old_constraints, constraint.sql, &StoredConstraint::sql) != 0)
+    if (constraint.kind != ConstraintKind::kCheck ||
+        std::ranges::count(old_constraints, constraint.sql, &StoredConstraint::sql) != 0)
       continue;
     const RowRule rule = make_constraint_rule(context.schema, table, constraint);
     if (constraint.has_column(column.name) ? is_violated(rule) : scan_for_violation(context, rule))
@@ -91,7 +98,8 @@ void check_references(TransactionContext& context, const std::string& table, con
   if (!column.is_generated && column.default_expression.empty()) return;
   for (const StoredConstraint& key : load_stored_table(context, table).constraints) {
     if (key.kind == ConstraintKind::kForeignKey && key.has_column(column.name) &&
-        scan_for_violation(context, make_constraint_rule(context.schema, table, key), has_uniform_values(context, column)))
+        scan_for_violation(context, make_constraint_rule(context.schema, table, key),
+                           has_uniform_values(context, column)))
       throw_sqlite_error(SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed");
   }
 }
@@ -99,7 +107,8 @@ void check_references(TransactionContext& context, const std::string& table, con
 }  // namespace
 
 bool has_uniform_values(TransactionContext& context, const TableColumn& column) {
-  return !column.is_generated && find_volatility(column.default_expression, context.schema) == Volatility::kNone;
+  return !column.is_generated &&
+         find_volatility(column.default_expression, context.schema) == Volatility::kNone;
 }
 
 void complete_added_column(TransactionContext& context, const SchemaObject& old_table,
@@ -107,7 +116,8 @@ void complete_added_column(TransactionContext& context, const SchemaObject& old_
   const std::string& table = old_table.name;
   check_new_object(context, old_table);
   const TableColumn column = context.schema.find_table(table)->columns.back();
-  (has_uniform_values(context, column) ? assign_uniform_value : assign_computed_values)(context, table, column);
+  (has_uniform_values(context, column) ? assign_uniform_value : assign_computed_values)(context, table,
+                                                                                        column);
   check_rows(context, old_table, column);
   if (!added_keys.empty()) append_constraints(context, table, added_keys);
   check_foreign_keys(context, table, earlier_keys);

@@ -25,7 +25,8 @@ RowRule make_not_null_rule(const std::string& table, const std::string& column) 
   return {column, table, table, fmt::format("typeof({}) = 'null'", quote_identifier(column)), {column}};
 }
 
-RowRule make_constraint_rule(SchemaCache& schema, const std::string& table, const StoredConstraint& constraint) {
+RowRule make_constraint_rule(SchemaCache& schema, const std::string& table,
+                             const StoredConstraint& constraint) {
   if (constraint.kind == ConstraintKind::kCheck)
     return {constraint.name, table, table, "NOT " + constraint.condition_sql, constraint.columns};
   const auto is_constraint = [&](const ForeignKey& key) {
@@ -33,22 +34,31 @@ RowRule make_constraint_rule(SchemaCache& schema, const std::string& table, cons
            std::ranges::equal(key.columns, constraint.columns, equals_ignoring_case) &&
            (constraint.referenced_columns.empty()
                 ? key.refers_to_primary_key
-                : std::ranges::equal(key.parent_columns, constraint.referenced_columns, equals_ignoring_case));
+                : std::ranges::equal(key.parent_columns, constraint.referenced_columns,
+                                     equals_ignoring_case));
   };
   const std::vector<ForeignKey>& keys = schema.get_traits(table).foreign_keys;
   const auto key = std::ranges::find_if(keys, is_constraint);
   if (key == keys.end())
-    throw SqlException(sqlstate::kInternalError, fmt::format(R"(SQLite lacks the foreign key "{}")", constraint.name));
-  return {constraint.name, table, "child", format_orphan_condition(schema, table, *key), key->columns, key->parent,
+    throw SqlException(sqlstate::kInternalError,
+                       fmt::format(R"(SQLite lacks the foreign key "{}")", constraint.name));
+  return {constraint.name,
+          table,
+          "child",
+          format_orphan_condition(schema, table, *key),
+          key->columns,
+          key->parent,
           key->parent_columns};
 }
 
 bool scan_for_violation(TransactionContext& context, const RowRule& rule, bool reads_only_first_row) {
-  const std::string source =
-      reads_only_first_row
-          ? fmt::format("(SELECT * FROM {} LIMIT 1) AS {}", quote_identifier(rule.table), quote_identifier(rule.row_name))
-          : rule.format_source();
-  return !context.connection.run_query(fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", source, rule.violation)).empty();
+  const std::string source = reads_only_first_row
+                                 ? fmt::format("(SELECT * FROM {} LIMIT 1) AS {}",
+                                               quote_identifier(rule.table), quote_identifier(rule.row_name))
+                                 : rule.format_source();
+  return !context.connection
+              .run_query(fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", source, rule.violation))
+              .empty();
 }
 
 bool has_violating_row(TransactionContext& context, const RowRule& rule) {

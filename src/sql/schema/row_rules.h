@@ -9,8 +9,8 @@ namespace quorate::sql {
 struct RowRule {
   std::string name;  // For users.
   std::string table;
-  std::string row_name;   // The table's name in `violation`.
-  std::string violation;  // A condition in SQLite's dialect.
+  std::string row_name;              // The table's name in `violation`.
+  std::string violation;             // A condition in SQLite's dialect.
   std::vector<std::string> columns;  // Those of `table` that `violation` reads.
   // Of a foreign key.
   std::string parent;
@@ -21,7 +21,8 @@ struct RowRule {
 
 RowRule make_not_null_rule(const std::string& table, const std::string& column);
 // `constraint` is a check, or a foreign key that the table already has.
-RowRule make_constraint_rule(SchemaCache& schema, const std::string& table, const StoredConstraint& constraint);
+RowRule make_constraint_rule(SchemaCache& schema, const std::string& table,
+                             const StoredConstraint& constraint);
 
 // Reads the first row, or else all of them.
 bool scan_for_violation(TransactionContext& context, const RowRule& rule, bool reads_only_first_row = false);

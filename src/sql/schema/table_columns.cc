@@ -177,9 +177,11 @@ void remove_column(TransactionContext& context, const CatalogEntry& table, const
                        fmt::format("cannot drop column {}: a table needs a column that is not generated",
                                    quote_for_message(entry.name)));
   }
-  const bool keeps_field = has_rows(context, table.name) && (column.generated_sql.empty() || column.is_stored);
+  const bool keeps_field =
+      has_rows(context, table.name) && (column.generated_sql.empty() || column.is_stored);
   if (keeps_field)
-    column = {.name = fmt::format("{}{}", kDroppedColumnPrefix, entry.number), .type_sql = definition.is_strict ? "ANY" : ""};
+    column = {.name = fmt::format("{}{}", kDroppedColumnPrefix, entry.number),
+              .type_sql = definition.is_strict ? "ANY" : ""};
   // SQLite would also drop a check of other columns that is written beside this one.
   write_stored_table(context, definition);
   if (!keeps_field) remove_error_position([&] { run_sqlite_alteration(context, table.name, text); });

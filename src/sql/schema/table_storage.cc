@@ -97,7 +97,8 @@ void name_added_constraint(TransactionContext& context, StoredTable& table, Stor
 }
 
 bool has_rows(TransactionContext& context, const std::string& table) {
-  return !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).empty();
+  return !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table)))
+              .empty();
 }
 
 StoredColumn* find_rowid_alias(StoredTable& table) {

@@ -34,8 +34,8 @@ std::string format_orphan_condition(Schema& schema, const std::string& table, co
                            ? fmt::format(" IN (+{0}, {1}({0}))", column, optional_cast)
                            : fmt::format(" = {}({})", cast != nullptr ? cast : "+", column)));
   }
-  return fmt::format("{}NOT EXISTS (SELECT 1 FROM {} parent WHERE {})", condition, quote_identifier(key.parent),
-                     fmt::join(matches, " AND "));
+  return fmt::format("{}NOT EXISTS (SELECT 1 FROM {} parent WHERE {})", condition,
+                     quote_identifier(key.parent), fmt::join(matches, " AND "));
 }
 
 std::string format_orphan_query(SchemaCache& schema, const std::string& table,
