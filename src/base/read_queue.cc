@@ -37,8 +37,8 @@ class RingReadQueue final : public ReadQueue {
   RingReadQueue(int descriptor, size_t depth) : descriptor_(descriptor), reads_(depth) {
     // Completions then interrupt the thread only when it waits for them. The flags need Linux 6.1. Without
     // the last one, a call that does not wait would never see a completion.
-    const int result =
-        io_uring_queue_init(depth, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG);
+    const int result = io_uring_queue_init(
+        depth, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG);
     if (result < 0)
       throw StorageError(fmt::format("io_uring_setup: {}", std::generic_category().message(-result)));
     for (Read& read : reads_) free_reads_.push_back(&read);
