@@ -75,8 +75,10 @@ class TypeChange {
     const bool stays_rowid =
         find_rowid_alias(table) == &column && (new_type.type == Type::kInt4 || new_type.type == Type::kInt8);
     if (find_rowid_alias(table) == &column && !stays_rowid) release_rowid_alias(table);
+    const bool is_serial = has_serial_rowid_type(column.type_sql) ||
+                           find_column_sequence(table.name, column.name, column.default_sql);
     column.type_sql =
-        stays_rowid && !table.is_strict ? format_rowid_type(new_type.type) : new_column.type_sql;
+        stays_rowid && !table.is_strict ? format_rowid_type(new_type.type, is_serial) : new_column.type_sql;
     column.collation_sql = new_column.collation_sql;
     convert_default(column, new_type, type);
     if (keeps_rows) {
@@ -187,7 +189,13 @@ class TypeChange {
                            "a serial or identity column must have an integer type");
       replace_default(column, column_, format_sequence_call(*sequence, type.type));
       if (!identity) return;
-      set_sequence_options(*identity, {type.type, get_sequence_options(*identity).start});
+      SequenceOptions options = get_sequence_options(*identity);
+      // As in PostgreSQL, a bound that was the old type's follows the type.
+      if (options.declared_maximum == get_max_integer(options.type)) options.declared_maximum.reset();
+      if (options.declared_minimum == -get_max_integer(options.type) - 1)
+        options.declared_minimum = -get_max_integer(type.type) - 1;
+      options.type = type.type;
+      set_sequence_options(*identity, options);
       context_.schema.get_store().update_entry(*identity);
     } else if (!column.default_sql.empty()) {
       // As in PostgreSQL, a string has the old type, and any other default keeps its own.
