@@ -25,6 +25,25 @@ So the read waits one round trip, and nothing restarts. The delta remains for th
 
 The repair by walking both B-trees survives only in the upgrade, whose nodes have different page numbers.
 
+### A wrong page with a valid checksum
+
+A delta under the burst has all that the burst writes meanwhile, which was 6% to 25% of a small database. After a divergence it was worse: both nodes read every page, and all request IDs travelled, which is 0.4 TB at 2 TB.
+Verification knows the wrong pages. A divergence does not, but its cause must be among the pages that the refused entry has read, and these are a few dozen.
+
+| question | chosen | why |
+| --- | --- | --- |
+| Whose copy counts? | The contents that more nodes have than this node's. | A divergence lists right pages too. Taking one peer's word could replace a right page with a wrong one. |
+| Evict the page, or restart? | Restart. | A wrong schema page lives on in every connection's parsed schema, and a refusal is final for a run anyway. |
+| Many wrong pages? | A second divergence within 60 s of the restart compares everything. | Otherwise each page would cost a restart. |
+
+The peers keep the needed version only until the checkpoint that has the entry ends. A node that meets the entry later, as after an outage, still compares all pages.
+
+## Free pages in the manifest
+
+Evenly scattered free pages take 64 MB at 2 TB, and the manifest is replaced for each checkpoint and each segment's write-back. A large `DROP INDEX` produces exactly that.
+The plan was an immutable file for each 64 GiB. But an index of random keys has pages everywhere, so each checkpoint would change all files while it is freed.
+A base file with the differences in the manifest costs what has changed, wherever it lies: at most 2 MB for a manifest, and a new base after a million changed pages.
+
 ## Installing a delta
 
 Overwriting pages as they arrive would leave no usable copy after a failure. A sparse file at the pages' own offsets would be exploded by whatever copies a backup. So a delta is a sequence of pages, applied from its end at the next start.
@@ -86,8 +105,7 @@ No run has compared the commits before and after on an idle machine.
 
 ## What remains
 
-- The manifest still holds the whole bitmap of free pages, and is rewritten for each checkpoint and each segment's write-back. Evenly scattered free pages would make that 64 MB at 2 TB and 512 MB at 16 TiB, with six copies in memory.
-  Immutable files for each 64 GiB, listed in the manifest, would bound the writes. No test has a bitmap of more than one 1 MiB piece.
+- Each checkpoint still copies and compares the bitmap of free pages in memory. No test sends one of more than one 1 MiB piece.
 - Damaged or diverged records cost a copy of all request IDs, and space for it. Sending the index range of the damaged file would avoid that.
 - A damaged page 1 at start, or a sector that stays unreadable, costs a full copy.
 - A backup whose base no node has summaries for is full. Comparing hashes would need a reader of the whole chain.

@@ -6,6 +6,7 @@
 
 #include "backup/page_comparison.h"
 #include "execution/replica.h"
+#include "node/data_directory.h"
 #include "node/upgrade/offline_replica.h"
 #include "node/verification/record_digest.h"
 #include "tools/bench/scenario.h"
@@ -18,7 +19,6 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kDefaultUserCount = 10'000;
 constexpr double kAbsenceSeconds = 30;
-constexpr double kSteadySeconds = 3;
 constexpr auto kStepTimeout = std::chrono::minutes(5);
 constexpr const char* kMaxRate = "1GiB";
 
@@ -52,8 +52,9 @@ double parse_received_mib(const std::string& log) {
 }
 
 // The hash of all pages, and the digests of the records, of a directory that no node has open.
-auto hash_state(const fs::path& data_directory) {
-  const fs::path state_directory = data_directory / "state";
+auto hash_state(const fs::path& data_directory, const ClusterConfig& config, const std::string& node_name) {
+  const node::DataDirectory directory(get_posix_file_system(), data_directory, config.name, node_name);
+  const fs::path state_directory = directory.get_state_path();
   const uint64_t page_hash = backup::compute_page_digest(state_directory).hash;
   node::OfflineReplica replica(state_directory, [](Index) {});
   const storage::RecordStore& records = replica.get_records();
@@ -92,7 +93,9 @@ class RepairScenario {
     double size_mib;
   };
 
-  void hold_steady() { run_.hold_transition("steady", run_.get_rate(), kSteadySeconds); }
+  void hold_steady() {
+    run_.hold_transition("steady", run_.get_rate(), run_.get_seconds(kAbsenceSeconds) / 10);
+  }
 
   std::string run_subcommand(std::vector<std::string> arguments, int expected_exit_code = 0) {
     const auto [exit_code, output] = cluster_.run_subcommand(arguments);
@@ -217,11 +220,12 @@ class RepairScenario {
     fmt::print(stderr, "Comparing the nodes' pages, and the restored chain of {} backups\n", backups_.size());
     run_subcommand({"verify", "--in-place", "--max-rate", kMaxRate});
     cluster_.terminate_nodes("all");
-    const auto expected_hashes = hash_state(cluster_.get_data_directory(node_.name));
+    const auto expected_hashes =
+        hash_state(cluster_.get_data_directory(node_.name), cluster_.get_config(), node_.name);
     const fs::path restored_directory = cluster_.get_directory() / "restored";
     run_subcommand(
         {"restore", "--input", backups_.back(), "--node", node_.name, "--data-dir", restored_directory});
-    if (hash_state(restored_directory) != expected_hashes)
+    if (hash_state(restored_directory, cluster_.get_config(), node_.name) != expected_hashes)
       throw std::runtime_error(fmt::format("the restored backups differ from node {}", node_.name));
   }
 
