@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
-#include "sql/schema/schema_cache.h"
+#include "node/step_support.h"
 
 namespace quorate::node {
 namespace {
@@ -11,30 +11,37 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kRenewalInterval = milliseconds(2000);
-constexpr Duration kLoadTimeout = milliseconds(10'000);
+constexpr Duration kLeaseTimeout = milliseconds(10'000);
 constexpr Duration kInspectionInterval = milliseconds(1000);
 // Each inspection after a schema change loads the schema.
-constexpr Duration kMinSchemaInspectionInterval = milliseconds(500);
+constexpr Duration kMinSchemaInspectionInterval = milliseconds(100);
+
+// Each has a thread, and may have the memory of a sort. Further changes wait.
+constexpr size_t kMaxDriverCount = 4;
 
 // No client has these. Each priority has its own, since a connection's writes wait for each other.
 ConnectionId get_connection_id(Priority priority) {
   return UINT64_MAX - static_cast<uint64_t>(priority);
 }
 
+// Below those, and above any client's.
+constexpr ConnectionId kFirstDriverConnectionId = uint64_t{1} << 63;
+
 }  // namespace
 
-std::shared_ptr<void> Maintenance::hold_load(sql::LoadId id) {
+std::shared_ptr<void> Maintenance::hold_lease(int64_t id) {
   const std::shared_ptr<void> token = std::make_shared<bool>();
   const std::lock_guard lock(mutex_);
-  held_loads_.push_back({id, token, Clock::now()});
+  held_leases_.push_back({id, token, Clock::now()});
   return token;
 }
 
 void Maintenance::poll(TimePoint now, bool is_master) {
-  renew_loads(now);
+  renew_leases(now);
   if (is_inspecting_) return;
   if (!is_master) {
-    observed_loads_.clear();
+    run_drivers({});
+    observed_leases_.clear();
     next_inspection_at_ = {};
     return;
   }
@@ -56,39 +63,58 @@ void Maintenance::poll(TimePoint now, bool is_master) {
   });
 }
 
-// If an AbortLoad is lost, the master's timeout replaces it.
-void Maintenance::renew_loads(TimePoint now) {
+// If an AbortChange is lost, the master's timeout replaces it.
+void Maintenance::renew_leases(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(held_loads_, [&](HeldLoad& load) {
-    const bool is_released = load.token.expired();
+  std::erase_if(held_leases_, [&](HeldLease& lease) {
+    const bool is_released = lease.token.expired();
     if (is_released) {
-      submit_step(sql::AbortLoad{load.id}, Priority::kHigh);
-    } else if (now >= load.renewed_at + kRenewalInterval) {
-      load.renewed_at = now;
-      submit_step(sql::RenewLoad{load.id}, Priority::kHigh);
+      submit_step(sql::AbortChange{lease.id}, Priority::kHigh);
+    } else if (now >= lease.renewed_at + kRenewalInterval) {
+      lease.renewed_at = now;
+      submit_step(sql::RenewChange{lease.id}, Priority::kHigh);
     }
     return is_released;
   });
 }
 
+void Maintenance::run_drivers(std::span<const int64_t> change_ids) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(drivers_, [](const auto& entry) { return entry.second.is_finished(); });
+  for (auto& [id, driver] : drivers_) {
+    if (std::ranges::count(change_ids, id) == 0) driver.request_stop();
+  }
+  for (const int64_t id : change_ids) {
+    if (drivers_.size() < kMaxDriverCount && !has_ended_drivers_)
+      drivers_.try_emplace(id, database_, id, kFirstDriverConnectionId + started_driver_count_++);
+  }
+}
+
+void Maintenance::end_drivers() {
+  const std::lock_guard lock(mutex_);
+  has_ended_drivers_ = true;
+  drivers_.clear();
+}
+
 void Maintenance::handle_pending_changes(const sql::PendingChanges& changes) {
-  static auto& gauge =
-      metrics::get_gauge("quorate_pending_long_changes",
-                         "On the master: loads in progress, and 1 more while their old pages are freed");
-  gauge.Set(static_cast<double>(changes.loads.size() + (changes.has_garbage ? 1 : 0)));
+  static auto& gauge = metrics::get_gauge(
+      "quorate_pending_long_changes",
+      "On the master: loads and schema changes in progress, and 1 more while their old pages are freed");
+  gauge.Set(static_cast<double>(changes.leases.size() + (changes.has_garbage ? 1 : 0)));
+  run_drivers(changes.unfinished_ids);
   const TimePoint now = Clock::now();
-  const std::map<sql::LoadId, ObservedLoad> earlier_loads = std::exchange(observed_loads_, {});
-  for (const auto& [id, activity_count] : changes.loads) {
-    const auto earlier = earlier_loads.find(id);
-    const bool is_idle = earlier != earlier_loads.end() && earlier->second.activity_count == activity_count;
+  const std::map<int64_t, ObservedLease> earlier_leases = std::exchange(observed_leases_, {});
+  for (const auto& [id, activity_count] : changes.leases) {
+    const auto earlier = earlier_leases.find(id);
+    const bool is_idle = earlier != earlier_leases.end() && earlier->second.activity_count == activity_count;
     const TimePoint active_at = is_idle ? earlier->second.active_at : now;
-    observed_loads_[id] = {activity_count, active_at};
-    if (now - active_at < kLoadTimeout) continue;
-    spdlog::warn("undoing the COPY of load {}, which its node has not renewed", id);
-    submit_step(sql::AbortLoad{id}, Priority::kHigh);
+    observed_leases_[id] = {activity_count, active_at};
+    if (now - active_at < kLeaseTimeout) continue;
+    spdlog::warn("undoing the COPY or schema change of lease {}, which its node has not renewed", id);
+    submit_step(sql::AbortChange{id}, Priority::kHigh);
   }
   if (!changes.has_garbage)
-    return finish_inspection(changes.loads.empty() ? Duration::max() : kInspectionInterval);
+    return finish_inspection(changes.leases.empty() ? Duration::max() : kInspectionInterval);
   submit_step(sql::FreeGarbage(), Priority::kLow, [this](const WriteOutcome& outcome) {
     finish_inspection(outcome.result.error ? kInspectionInterval : Duration());
   });
@@ -101,10 +127,7 @@ void Maintenance::finish_inspection(Duration delay) {
 
 void Maintenance::submit_step(const sql::Step& step, Priority priority, Callback<WriteOutcome> on_outcome) {
   database_.submit_write(
-      {.connection_id = get_connection_id(priority),
-       .command = {.user = std::string(sql::kAdminUser), .statements = {sql::make_step_statement(step)}},
-       .priority = priority,
-       .load = {.is_admitted_block = true}},
+      make_step_request(encode(step), get_connection_id(priority), priority),
       on_outcome ? std::move(on_outcome) : [](const WriteOutcome&) {});
 }
 

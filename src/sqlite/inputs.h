@@ -61,6 +61,8 @@ class Inputs {
   // Forgets the recorded choices that are not among `returned_values`, which the client gets.
   void release_unseen_choices(std::span<const Value> returned_values);
 
+  // Whether the execution may end in a NondeterministicError of its own choice.
+  bool may_reject_statement() const { return environment_->is_first_execution() || environment_->is_local(); }
   bool is_import() const { return environment_->is_import(); }
 
   // See Environment. A replay needs no permission, and a statement that has drawn values gets none.

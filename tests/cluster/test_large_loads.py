@@ -3,24 +3,21 @@
 import contextlib
 import io
 import random
-import sqlite3
 import struct
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from support.deployment import Deployment, run_quorate
+from support.long_changes import LIMIT_MIB, SMALL_FLAGS, check_files, wait_for_cleanup
 from support.processes import get_peak_memory_bytes, has_sanitizer
 from support.protocol import Client, make_message, make_query, open_session_socket
 from support.sql import expect_sqlstate
 from support.waiting import wait_until
 
-LIMIT_MIB = 256  # A command then has at most 8 MiB.
 FILLER = "x" * 200
 ROW_COUNT = 50_000
-SMALL_FLAGS = ("--no-emulation", "--memory-limit", f"{LIMIT_MIB}MiB")
 
 
 @pytest.fixture
@@ -39,26 +36,6 @@ def node(cluster):
     master.query("CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER UNIQUE, filler TEXT);"
                  "CREATE TABLE others (id INTEGER PRIMARY KEY)")
     return next(member for member in cluster.nodes if member != master)
-
-
-def wait_for_cleanup(cluster):
-    # The gauge follows a change of the schema within a second.
-    for _ in range(2):
-        threading.Event().wait(0.6)
-        wait_until(lambda: cluster.wait_for_master().get_metric("quorate_pending_long_changes") == 0,
-                   "all loads have ended, and their garbage is freed")
-
-
-def check_files(cluster):
-    """SQLite finds a page that is in no tree, or in two, and an index that differs from its table."""
-    cluster.check_no_divergence()
-    for member in cluster.nodes:
-        cluster.control(f"stop {member.name}")
-    for member in cluster.nodes:
-        path = member.data_directory / "state/pages/database.sqlite"
-        with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as database:
-            database.execute("PRAGMA ignore_check_constraints = ON")
-            assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)], member.name
 
 
 def make_items(ids):

@@ -31,9 +31,6 @@ void Resolver::translate_definition() {
   } else if (cursor_.accept_sequence({"CREATE", "TRIGGER"})) {
     is_stored_ = true;
     translate_create_trigger();
-  } else if (cursor_.get_token(2).is(".") && cursor_.accept_token("REINDEX")) {
-    // SQLite would take the schema for a database.
-    rewriter_.overwrite_range({1, 4}, quote_identifier(read_object_name(cursor_)));
   }
 }
 

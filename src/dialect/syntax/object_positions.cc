@@ -101,7 +101,11 @@ class PositionFinder {
       const bool has_kind =
           get_token(index + 1).is_identifier() && !get_token(index + 1).is_any({"TO", "FROM"});
       has_kind ? add_objects(index, /*is_created=*/false) : add_names(index, kRelation);
-    } else if (verb.is_any({"TRUNCATE", "LOCK", "COPY", "ANALYZE", "VACUUM", "REINDEX"})) {
+    } else if (verb.is("REINDEX")) {
+      const uint32_t index = get_token(1).is("(") ? find_keyword(0, ")") + 1 : 1;
+      if (!get_token(index).is_any({"SCHEMA", "DATABASE", "SYSTEM"}))
+        add_names(skip_keywords(index, {"TABLE", "INDEX", "CONCURRENTLY"}), kRelation);
+    } else if (verb.is_any({"TRUNCATE", "LOCK", "COPY", "ANALYZE", "VACUUM"})) {
       add_names(skip_keywords(1, {"TABLE", "INDEX", "FULL", "VERBOSE", "ANALYZE"}), kRelation);
     }
     has_queries_ = !verb.is_any({"GRANT", "REVOKE", "LOCK", "COMMENT"});

@@ -119,6 +119,10 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::optional<sql::User> find_user(const std::string& name) override {
     return start_statement().find_user_local(name);
   }
+  void inspect(const sql::Inspection& function) override {
+    const absl::Cleanup end = [this] { end_statement(); };
+    start_statement().inspect_local(function);
+  }
   std::vector<sql::Statement> list_sequence_updates() const override {
     // A block that has called setval is not suspended.
     return executor_ ? executor_->list_sequence_updates() : std::vector<sql::Statement>();

@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "base/cluster_config.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/search_path.h"
@@ -84,6 +85,16 @@ Text apply_request_id(SettingValues& values, std::string_view text) {
   if (text.empty()) return std::nullopt;
   check_limit(text.size(), limits::kMaxRequestIdBytes, "request ID size in bytes", "kMaxRequestIdBytes");
   return values.request_id = text;
+}
+
+Text apply_change_threshold(SettingValues& values, std::string_view text) {
+  try {
+    values.stepped_change_threshold =
+        is_any_of(text, {"off"}) ? std::nullopt : std::optional(parse_byte_size(text));
+  } catch (const ConfigError&) {
+    return std::nullopt;
+  }
+  return Text(text);
 }
 
 Text apply_statement_timeout(SettingValues& values, std::string_view text) {
@@ -240,6 +251,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"quorate.priority", "normal", apply_priority, kPriorities},
       {"quorate.read_consistency", "linearizable", apply_read_consistency, "linearizable or session"},
       {"quorate.request_id", "", apply_request_id, "text of 1 byte or more"},
+      {"quorate.stepped_change_threshold", "4MiB", apply_change_threshold, "a size such as 4MiB, or off"},
       {"row_security", "on", apply_any_text},
       {"search_path", "public", apply_search_path, "a list of schemas"},
       {"server_encoding", "UTF8", nullptr, "", kReported},

@@ -31,6 +31,7 @@ struct SettingValues {
   std::chrono::milliseconds lock_timeout{0};
   std::chrono::milliseconds tcp_user_timeout{0};
   std::chrono::milliseconds idle_in_transaction_timeout = limits::kDefaultIdleInTransactionTimeout;
+  std::optional<uint64_t> stepped_change_threshold = 4 * kMiB;  // In bytes of a table.
   sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;
   bool is_read_only_by_default = false;
   std::optional<bool> is_transaction_read_only;

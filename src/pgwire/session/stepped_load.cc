@@ -1,7 +1,7 @@
 #include "pgwire/session/stepped_load.h"
 
-#include "execution/worker_pool.h"
 #include "node/interrupt.h"
+#include "node/step_support.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -18,11 +18,6 @@ constexpr size_t kMaxWindowStepCount = 64;
 constexpr Duration kRetryDelay = milliseconds(50);
 constexpr Duration kRetryTimeout = milliseconds(60'000);
 constexpr Duration kCheckpointPollInterval = milliseconds(5);
-
-bool is_transient_error(const Error& error) {
-  return error.sqlstate == sqlstate::kBusy || error.sqlstate == sqlstate::kCannotConnectNow ||
-         error.sqlstate == sqlstate::kStatementCompletionUnknown;
-}
 
 }  // namespace
 
@@ -88,7 +83,7 @@ Task<> SteppedLoad::collect_outcomes(bool awaits_all) {
       if (!awaits_all && !is_window_full()) break;
       co_await context_.event.wait();
     } else if (const std::optional<Error>& error = step.outcome->result.error) {
-      if (!is_transient_error(*error)) throw SqlException(*error);
+      if (!node::is_transient_error(*error)) throw SqlException(*error);
       co_await resend_steps();
     } else {
       record_success(step);
@@ -125,15 +120,8 @@ void SteppedLoad::record_success(const SentStep& step) {
       std::clamp(kStepDuration / row_duration_, 1.0, 2.0 * static_cast<double>(step.row_count)));
 }
 
-// A session has no timer.
 Task<> SteppedLoad::pause_thread(Duration duration) {
-  auto sleep = [duration] {
-    execution::WorkerPool::report_blocking(true);
-    std::this_thread::sleep_for(duration);
-    execution::WorkerPool::report_blocking(false);
-    return true;
-  };
-  co_await context_.client.await_reader(sleep);
+  co_await context_.client.pause_task(duration);
   check_interrupt();
 }
 

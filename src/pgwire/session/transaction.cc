@@ -37,6 +37,7 @@ bool Transaction::is_open() const {
 }
 
 size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed) {
+  if (parsed.kind == StatementKind::kDdl) allow_stepped_changes(statement);
   const size_t index = state_.executed.size() + state_.deferred.size();
   const size_t bytes = state_.bytes + pgwire::estimate_bytes(statement);
   check_limit(index + 1, limits::kMaxTransactionStatementCount, "statement count of the transaction",
@@ -205,7 +206,10 @@ void Transaction::end_transaction(bool is_committed) {
     context_.settings.roll_back();
   }
   if (state_.has_ddl) ++context_.ddl_count;
-  if (!is_committed) context_.portals.remove_uncommitted();
+  if (!is_committed) {
+    context_.portals.remove_uncommitted();
+    for (const HeldChange& change : state_.changes) submit_undo(change);
+  }
   context_.portals.end_transaction();
   if (is_committed && !state_.updated_rows.empty() && !state_.has_read_back) read_back_table_.clear();
   if (context_.locks.has_locks()) context_.locks.end_transaction(state_.is_lock_fence_applied);
@@ -354,7 +358,9 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_e
     if (!portal->has_received_execute) run.cursor_indexes.push_back(index);
   }
   const TimePoint deadline = SessionContext::make_deadline(state_.deferred_settings.timeout);
-  LocalRunResult result = co_await run_locally(std::move(run), Index{});
+  Task<LocalRunResult> running =
+      state_.has_ddl ? run_locally_with_changes(std::move(run)) : run_locally(std::move(run), Index{});
+  LocalRunResult result = co_await std::move(running);
   if (!result.escalated_statements.empty()) {
     state_.deferred = std::move(result.escalated_statements);
     state_.deferred_cursors = cursors;
@@ -455,7 +461,8 @@ Task<LocalRunResult> Transaction::run_attempt(LocalRun run, node::SnapshotReques
 Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
   if (!context_.pipeline.is_empty()) co_await context_.pipeline.wait_until_empty();
   node::SnapshotRequest request = make_snapshot_request();
-  request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
+  if (pending_undo_count_ != 0) co_await wait_for_undos();
+  request.min_commit_index = std::max({request.min_commit_index, min_commit_index, undo_index_});
   request.key_index = std::max(context_.client.get_key_index(), state_.deferred_settings.min_commit_index);
   // The first query replaces a snapshot that has run only savepoint statements.
   const bool has_queries = !state_.deferred_settings.is_empty;
@@ -579,7 +586,8 @@ Task<> Transaction::flush_single_request() {
                      .locking = std::exchange(state_.deferred_locking, {})};
   LocalRunResult result;
   for (int attempt_count = 0; attempt_count < kMaxFlushAttemptCount; ++attempt_count) {
-    result = co_await run_locally(run, result.commit_index);
+    state_.change_index = result.commit_index;
+    result = co_await run_locally_with_changes(run);
     if (!result.command.error || !sql::is_final_error(*result.command.error)) break;
     state_.executed = std::move(result.executed_statements);
     node::WriteRequest request = take_write_request();
@@ -632,6 +640,9 @@ Task<> Transaction::commit_and_wait() {
     const bool must_confirm_locks =
         had_locks || (state_.status == TransactionStatus::kInBlock && context_.locks.has_session_locks());
     if (!state_.has_write && must_confirm_locks) co_await confirm_transaction_locks();
+    // On the master, a statement that needs a stepped change would fail, and so release the locks.
+    if (state_.has_ddl && (has_deferred_locks() || context_.locks.get_transaction_lock_count() != 0))
+      co_await run_deferred_statements();
     if (state_.has_write && has_deferred_locks()) co_await acquire_locks_for_command();
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();
@@ -642,7 +653,9 @@ Task<> Transaction::commit_and_wait() {
       node::WriteRequest request = take_write_request();
       request.lock_fence = context_.locks.make_commit_fence(rewritten_rows);
       const size_t statement_count = request.command.statements.size();
-      node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
+      Task<node::WriteOutcome> writing = state_.has_ddl ? execute_write_with_changes(std::move(request))
+                                                        : context_.client.execute_write(std::move(request));
+      node::WriteOutcome written = co_await std::move(writing);
       record_contention(statement_hash, std::move(rewritten_rows), written.result.error);
       state_.is_lock_fence_applied = written.commit_index != Index();
       has_all_results = written.result.statements.size() == statement_count;

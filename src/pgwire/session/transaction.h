@@ -95,6 +95,13 @@ class Transaction {
     size_t lock_count = 0;
   };
 
+  // A stepped change, which stays alive until this is destroyed.
+  struct HeldChange {
+    int64_t id = 0;
+    int64_t lease_id = 0;
+    std::shared_ptr<void> token;
+  };
+
   struct State {
     TransactionStatus status = TransactionStatus::kIdle;
     bool is_commit_requested = false;
@@ -137,6 +144,8 @@ class Transaction {
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
     std::vector<HeldLoad> loads;
+    std::vector<HeldChange> changes;
+    Index change_index;  // A snapshot of this index has them.
     size_t bytes = 0;
     size_t expectation_bytes = 0;  // The memory of the sequence values in `executed`.
     size_t read_page_count = 0;    // The size of its read sets, in page numbers.
@@ -185,6 +194,20 @@ class Transaction {
                                   node::Interrupt interrupt);
   Task<> advance_snapshot(Index index);
 
+  // In transaction_changes.cc.
+  void allow_stepped_changes(sql::Statement& statement) const;
+  // These two wait for each change that a statement needs, and then try again.
+  Task<node::WriteOutcome> execute_write_with_changes(node::WriteRequest request);
+  Task<LocalRunResult> run_locally_with_changes(LocalRun run);
+  Task<std::optional<sql::ChangeOptions::Outcome>> run_change(sql::NeededChange needed,
+                                                              node::Interrupt interrupt);
+  Task<node::WriteOutcome> begin_change(sql::BeginChange step, node::Interrupt interrupt);
+  Task<std::optional<Error>> wait_for_change(int64_t id, node::Interrupt interrupt);
+  Task<> pause_change(Duration duration, node::Interrupt interrupt);
+  Task<> undo_last_change();
+  void submit_undo(const HeldChange& change);
+  Task<> wait_for_undos();
+
   // In transaction_locks.cc.
   void record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed);
   void choose_implicit_locks(std::string_view text, const sql::ParsedStatement& parsed,
@@ -211,6 +234,9 @@ class Transaction {
 
   SessionContext& context_;
   State state_;
+  // Of the changes that the connection has abandoned. Its later statements must not meet their constraints.
+  size_t pending_undo_count_ = 0;
+  Index undo_index_;
   // The table that the connection's blocks read back after they update it, or empty.
   std::string read_back_table_;
   // Whether the block of the last commit had run statements in earlier round trips.

@@ -1,5 +1,5 @@
 // The part of a Transaction that runs a large COPY in steps. See sql/long_changes/steps.h.
-#include "execution/recorded_inputs.h"
+#include "node/step_support.h"
 #include "pgwire/session/transaction.h"
 #include "sql/request_ids/request_record.h"
 
@@ -8,10 +8,6 @@ namespace {
 
 // For the command's other fields.
 constexpr size_t kCommandSlackBytes = 64 * kKiB;
-
-sql::LoadId generate_load_id() {
-  return (std::bit_cast<std::array<int64_t, 4>>(execution::generate_random_seed())[0] & INT64_MAX) | 1;
-}
 
 Error make_obstacle_error(std::string_view obstacle) {
   return {.sqlstate = sqlstate::kProgramLimitExceeded,
@@ -81,7 +77,8 @@ Task<sql::PublishLoad> Transaction::run_load(const sql::Statement& copy, const s
     priority = parse_priority(*text);
   SteppedLoad steps(context_, copy, priority, std::move(interrupt));
   HeldLoad* const extended_load = find_extensible_load(plan.definition);
-  HeldLoad load = extended_load != nullptr ? *extended_load : HeldLoad{generate_load_id(), plan.definition};
+  HeldLoad load =
+      extended_load != nullptr ? *extended_load : HeldLoad{node::generate_random_id(), plan.definition};
   if (extended_load == nullptr) {
     std::vector<sql::LoadId> earlier_ids;
     for (const HeldLoad& earlier : state_.loads) {
@@ -90,7 +87,7 @@ Task<sql::PublishLoad> Transaction::run_load(const sql::Statement& copy, const s
         throw SqlException(sqlstate::kFeatureNotSupported,
                            "an earlier large COPY of its transaction uses its table");
     }
-    load.token = context_.resources.database.hold_load(load.id);
+    load.token = context_.resources.database.hold_lease(load.id);
     co_await steps.begin_load(load, std::move(earlier_ids));
   }
   const uint64_t earlier_row_count = load.row_count;

@@ -8,7 +8,7 @@
 #include "base/sqlstate.h"
 #include "dialect/types/types.h"
 #include "sql/activity/activity.h"
-#include "sql/virtual_table.h"
+#include "sql/row_list_cursor.h"
 
 namespace quorate::sql {
 namespace {
@@ -127,29 +127,6 @@ struct LockRows {
   }
 };
 
-template <typename Rows>
-class ActivityCursor {
- public:
-  static constexpr const char* kDeclaration = Rows::kDeclaration;
-
-  explicit ActivityCursor(TransactionContext& context) : context_(context) {}
-
-  static void choose_index(sqlite3_index_info& /*info*/) {}
-  void start_scan(int /*index_number*/, std::span<Value> /*arguments*/) {
-    if (!rows_) rows_ = Rows::list_rows(context_);
-    index_ = 0;
-  }
-  void advance_row() { ++index_; }
-  bool is_at_end() const { return index_ == rows_->size(); }
-  int64_t get_rowid() const { return static_cast<int64_t>(index_); }
-  Value get_column(int column) const { return (*rows_)[index_][column]; }
-
- private:
-  TransactionContext& context_;
-  std::optional<std::vector<Row>> rows_;
-  size_t index_ = 0;
-};
-
 // Returns null if there is none. Nodes draw their process IDs independently.
 const SessionActivity* find_session(const ClusterActivity& activity, Value& process_id) {
   convert_value(process_id, Type::kInt4);
@@ -198,8 +175,8 @@ Value signal_session(TransactionContext& context, Value& process_id, bool termin
 }  // namespace
 
 void register_activity_views(TransactionContext& context) {
-  VirtualTable<ActivityCursor<SessionRows>>::register_module(context, "pg_stat_activity");
-  VirtualTable<ActivityCursor<LockRows>>::register_module(context, "pg_locks");
+  VirtualTable<RowListCursor<SessionRows>>::register_module(context, "pg_stat_activity");
+  VirtualTable<RowListCursor<LockRows>>::register_module(context, "pg_locks");
   const auto add_function = [&](const char* name, auto function) {
     context.connection.register_function(name, 1, 0, [&context, function](std::span<Value> arguments) {
       return arguments[0] == Value() ? Value() : function(context, arguments[0]);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "sql/long_changes/change_claims.h"
 #include "storage/pages/page_set.h"
 #include "storage/pages/statement_pages.h"
 #include "storage/pages/tree_walk.h"
@@ -35,6 +36,15 @@ std::vector<PageNumber> list_roots(Connection& connection, const std::string& na
   return roots;
 }
 
+void detach_trees(TransactionContext& context, const std::string& name) {
+  Connection& connection = context.connection;
+  for (const PageNumber root : list_roots(connection, name)) {
+    PageNumber new_root = 0;
+    connection.check_result(sqlite3_move_tree(connection.get_handle(), root, &new_root));
+    discard_tree(context, new_root);
+  }
+}
+
 }  // namespace
 
 void create_garbage_table(TransactionContext& context) {
@@ -60,11 +70,13 @@ void detach_large_trees(TransactionContext& context, const std::string& name) {
   for (const Row& table : connection.run_query(
            "SELECT tbl_name FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type != 'trigger'", {name}))
     context.rows.get_load_locks().check_change(get_text(table[0]), TableLockMode::kPrimaryKeys);
-  for (const PageNumber root : list_roots(connection, name)) {
-    PageNumber new_root = 0;
-    connection.check_result(sqlite3_move_tree(connection.get_handle(), root, &new_root));
-    discard_tree(context, new_root);
-  }
+  undo_table_changes(context, name);
+  detach_trees(context, name);
+}
+
+void drop_hidden_index(TransactionContext& context, const std::string& name) {
+  if (has_more_pages(context, name, kMaxUndetachedPageCount)) detach_trees(context, name);
+  context.connection.run_query("DROP INDEX IF EXISTS " + quote_identifier(name));
 }
 
 void discard_tree(TransactionContext& context, PageNumber root) {

@@ -18,8 +18,12 @@ bool has_more_pages(TransactionContext& context, const std::string& name, int64_
 
 // Precedes a statement that drops or empties the index or table `name`. If that has too many pages for one
 // command, this empties it in constant time, which counts as a change of the schema. Its root pages stay. No
-// trigger, foreign key or RowObserver sees the rows go, but a load's lock on the table throws.
+// trigger, foreign key or RowObserver sees the rows go, but a load's lock on the table throws. The table's
+// stepped changes are undone.
 void detach_large_trees(TransactionContext& context, const std::string& name);
+
+// Drops an index of a stepped change, if it exists. No load can have forked it, so no lock concerns it.
+void drop_hidden_index(TransactionContext& context, const std::string& name);
 
 // Hands over a b-tree that no row of sqlite_schema names.
 void discard_tree(TransactionContext& context, storage::PageNumber root);

@@ -4,6 +4,8 @@
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/ascii.h"
+#include "sql/long_changes/change_steps.h"
+#include "sql/long_changes/change_store.h"
 #include "sql/long_changes/load_plan.h"
 #include "sql/long_changes/load_store.h"
 #include "sql/privilege_check.h"
@@ -70,6 +72,8 @@ class StepRunner {
     LoadState state{.earlier_ids = step.earlier_ids};
     for (const auto& [table, mode] : definition.locks) {
       if (mode != TableLockMode::kFork) continue;
+      // Its steps would write the trees that the forks share.
+      if (has_table_change(context_, table)) locks_.throw_conflict(table, !step.earlier_ids.empty());
       for (auto& [name, root] : list_trees(context_, table)) {
         state.tree_names.push_back(std::move(name));
         state.trees.push_back(
@@ -140,20 +144,29 @@ class StepRunner {
     return {.tag = format_command_tag("COPY", step.row_count)};
   }
 
-  StatementResult operator()(const RenewLoad& step) {
-    if (locks_.find_load(step.id) == nullptr) return {};
-    LoadStore store(context_, step.id);
+  StatementResult operator()(const RenewChange& step) {
+    if (locks_.find_load(step.lease_id) == nullptr) {
+      run_change_step(context_, step);
+      return {};
+    }
+    LoadStore store(context_, step.lease_id);
     LoadState state = store.read_state();
     ++state.renewal_count;
     store.write_state(state);
     return {};
   }
 
-  StatementResult operator()(const AbortLoad& step) {
-    if (locks_.find_load(step.id) != nullptr)
-      LoadStore(context_, step.id).remove_load(/*is_published=*/false);
+  StatementResult operator()(const AbortChange& step) {
+    if (locks_.find_load(step.lease_id) == nullptr) {
+      run_change_step(context_, step);
+    } else {
+      LoadStore(context_, step.lease_id).remove_load(/*is_published=*/false);
+    }
     return {};
   }
+
+  // Those that only stepped changes have.
+  StatementResult operator()(const auto& step) { return make_result(run_change_step(context_, step)); }
 
   StatementResult operator()(const FreeGarbage&) {
     free_garbage(context_);
@@ -164,7 +177,11 @@ class StepRunner {
     PendingChanges changes{.has_garbage = has_garbage(context_)};
     for (const LoadLocks::Load& load : locks_.list_loads()) {
       const LoadState state = LoadStore(context_, load.id).read_state();
-      changes.loads.push_back({load.id, state.step_count + state.renewal_count});
+      changes.leases.push_back({load.id, state.step_count + state.renewal_count});
+    }
+    for (const SteppedChange& change : list_changes(context_)) {
+      changes.leases.push_back({change.lease_id, change.renewal_count});
+      if (!change.is_ready && !change.failure) changes.unfinished_ids.push_back(change.id);
     }
     return make_result(changes);
   }

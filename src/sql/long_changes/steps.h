@@ -5,7 +5,7 @@
 // real trees. Meanwhile its locks make other writes to these tables wait.
 #pragma once
 
-#include "dialect/command.h"
+#include "sql/long_changes/stepped_change.h"
 
 namespace quorate::sql {
 
@@ -82,21 +82,50 @@ struct PublishLoad {
   std::optional<Error> failure;  // The statement fails with it, which a request ID may then record.
 };
 
-// These have no text, and do nothing if their load has ended.
+// The rest have no text.
 
-struct RenewLoad {
-  LoadId id = 0;
+// Begins a stepped change, or joins an equal one. Its result is whether it has joined a ready one.
+struct BeginChange {
+  ChangeRequest request;
+  int64_t lease_id = 0;
+  uint32_t process_id = 0;
+  bool may_wait = true;  // For a load of the table. Otherwise that gives 40001.
 };
-struct AbortLoad {
-  LoadId id = 0;
+// The next three are a driver's. Their result is false if its change has ended, or has another driver.
+struct TakeOverChange {
+  int64_t id = 0;
+  int64_t driver_id = 0;
+};
+// A repeated one does nothing, and so does an early one, whose result is false.
+struct AdvanceChange {
+  int64_t id = 0;
+  int64_t driver_id = 0;
+  uint64_t step_number = 0;
+  ChangeProgress progress;
+  bool is_last = false;
+  std::optional<std::string_view> payload;  // For ChangeHandler::apply_step.
+};
+struct FailChange {
+  int64_t id = 0;
+  int64_t driver_id = 0;
+  Error error;
+};
+// These concern a load or a stepped change, and do nothing if that has ended. A load's lease has its ID. The
+// master aborts whatever has not been renewed for some time.
+struct RenewChange {
+  int64_t lease_id = 0;
+};
+struct AbortChange {
+  int64_t lease_id = 0;
 };
 // Frees some of the pages that ended loads have left.
 struct FreeGarbage {};
 // A read. Its result is a PendingChanges.
 struct ListPendingChanges {};
 
-using Step = std::variant<PlanLoad, BeginLoad, LoadRows, CheckLoadKeys, PublishLoad, RenewLoad, AbortLoad,
-                          FreeGarbage, ListPendingChanges>;
+using Step =
+    std::variant<PlanLoad, BeginLoad, LoadRows, CheckLoadKeys, PublishLoad, RenewChange, AbortChange,
+                 FreeGarbage, ListPendingChanges, BeginChange, TakeOverChange, AdvanceChange, FailChange>;
 
 struct LoadProgress {
   uint64_t row_count = 0;  // Of all steps.
@@ -104,12 +133,13 @@ struct LoadProgress {
 };
 
 struct PendingChanges {
-  struct Load {
-    LoadId id = 0;
-    uint64_t activity_count = 0;  // Rises with each step and renewal.
+  struct Lease {
+    int64_t id = 0;
+    uint64_t activity_count = 0;  // Rises with each renewal, and with each step of a load.
   };
 
-  std::vector<Load> loads;
+  std::vector<Lease> leases;
+  std::vector<int64_t> unfinished_ids;  // Of the stepped changes that need a driver.
   bool has_garbage = false;
 };
 

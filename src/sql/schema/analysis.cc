@@ -85,7 +85,7 @@ class KeySample {
 std::vector<TreeStatistics> sample_table(Connection& connection, const std::string& table) {
   const auto sample = [&](const std::string& name, size_t column_count) {
     KeySample keys(column_count);
-    sample_tree(connection.get_pages(), connection.find_root_page(name), name, kMaxSampledLeafCount,
+    sample_tree(connection, connection.find_root_page(name), name, kMaxSampledLeafCount,
                 [&](const SampledPage& page) { keys.add_page(page); });
     return keys.format_statistics();
   };

@@ -6,6 +6,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/types/conversion.h"
+#include "sql/long_changes/change_claims.h"
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
@@ -237,6 +238,7 @@ class TypeChange {
 
 void change_column_type(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& column,
                         std::string_view type, std::string_view expression) {
+  undo_table_changes(context, table.name, column.name);
   TypeChange(context, table, column).run(type, expression);
 }
 

@@ -8,6 +8,7 @@
 
 #include "dialect/syntax/token_cursor.h"
 #include "sql/long_changes/garbage.h"
+#include "sql/schema/index_fill.h"
 #include "sql/schema/stored_definition.h"
 #include "sqlite/authorizer.h"
 
@@ -69,7 +70,7 @@ void replace_constraints(TransactionContext& context, const std::string& table, 
   for (const auto& [columns, name] : new_names) {
     if (temporary_names.contains(columns)) continue;
     // In a WITHOUT ROWID table, an ordinary index can have another order than that of a constraint.
-    connection.run_query(define_temporary_index(columns) + " WHERE 0");
+    run_without_index_fill(connection, [&] { connection.run_query(define_temporary_index(columns)); });
     empty_index_names.push_back(name);
   }
   for (const auto& [columns, name] : temporary_names) {
@@ -81,8 +82,7 @@ void replace_constraints(TransactionContext& context, const std::string& table, 
     for (const auto& [columns, name] : new_names)
       rename_index(connection, temporary_names.at(columns), name, Value());
   });
-  for (const std::string& name : empty_index_names)
-    connection.run_query("REINDEX main." + quote_identifier(name));
+  for (const std::string& name : empty_index_names) fill_index(context, name);
 }
 
 void append_constraints(TransactionContext& context, const std::string& table, std::string_view constraints) {

@@ -10,6 +10,7 @@ namespace {
 using direct::kOverflowDataBytes;
 
 constexpr size_t kMaxSampledLeafCount = 1024;
+constexpr size_t kRoughSampledLeafCount = 8;
 
 size_t count_overflow_pages(const uint8_t* page) {
   if (direct::get_page_type(page) == direct::PageType::kTableInterior) return 0;
@@ -19,6 +20,20 @@ size_t count_overflow_pages(const uint8_t* page) {
     page_count += (payload.size - payload.local_bytes.size() + kOverflowDataBytes - 1) / kOverflowDataBytes;
   }
   return page_count;
+}
+
+TableSize estimate_tree(Connection& connection, const std::string& name, size_t max_leaf_count) {
+  const storage::PageNumber root = connection.find_root_page(name);
+  if (root == 0) return {};
+  double page_count = 0;
+  double row_count = 0;
+  sample_tree(connection, root, name, max_leaf_count, [&](const SampledPage& sampled) {
+    page_count += sampled.weight * static_cast<double>(1 + count_overflow_pages(sampled.page));
+    if (direct::get_page_type(sampled.page) != direct::PageType::kTableInterior)
+      row_count += sampled.weight * static_cast<double>(direct::get_cell_count(sampled.page));
+  });
+  return {static_cast<uint64_t>(std::llround(page_count)) * storage::kPageBytes,
+          static_cast<uint64_t>(std::llround(row_count))};
 }
 
 // SQLite names the index of a key by its position. A key that is the rowid has none, and gives the empty
@@ -43,14 +58,13 @@ int64_t measure_relation(TransactionContext& context, const CatalogRelation& rel
   if (!context.is_read_only)
     throw SqlException(sqlstate::kFeatureNotSupported,
                        "the size of a relation is not available in a transaction that writes");
-  const storage::PageNumber root = context.connection.find_root_page(find_sqlite_name(context, relation));
-  if (root == 0) return 0;
-  double page_count = 0;
-  sample_tree(context.connection.get_pages(), root, relation.entry.name, kMaxSampledLeafCount,
-              [&](const SampledPage& sampled) {
-                page_count += sampled.weight * static_cast<double>(1 + count_overflow_pages(sampled.page));
-              });
-  return std::llround(page_count) * int64_t{storage::kPageBytes};
+  return static_cast<int64_t>(
+      estimate_tree(context.connection, find_sqlite_name(context, relation), kMaxSampledLeafCount)
+          .byte_count);
+}
+
+TableSize estimate_table_size(TransactionContext& context, const std::string& table) {
+  return estimate_tree(context.connection, table, kRoughSampledLeafCount);
 }
 
 }  // namespace quorate::sql

@@ -3,6 +3,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/types/conversion.h"
+#include "sql/long_changes/change_claims.h"
 #include "sql/procedure.h"
 #include "sql/schema/analysis.h"
 #include "sql/schema/definition_sources.h"
@@ -10,6 +11,7 @@
 #include "sql/schema/do_block.h"
 #include "sql/schema/function_definition.h"
 #include "sql/schema/grants.h"
+#include "sql/schema/index_fill.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/named_objects.h"
 #include "sql/schema/object_drop.h"
@@ -89,6 +91,7 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
       {"CREATE DATABASE", create_database},
       {"DROP DATABASE", drop_database},
       {"COMMENT", set_comment},
+      {"REINDEX", run_reindex},
       {"CREATE FUNCTION", create_function},
       {"ALTER FUNCTION", alter_function},
       {"GRANT", change_privileges},
@@ -208,6 +211,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
         context.effects.add_values(text);
     }
     context.schema.clear();
+    undo_outdated_changes(context);
     if (procedure != nullptr)
       record_existence(context, ObjectKind::kProcedure, procedure->name,
                        context.schema.find_procedure(procedure->name) != nullptr);

@@ -11,6 +11,7 @@
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dropped_columns.h"
+#include "sql/schema/index_fill.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_constraints.h"
@@ -75,10 +76,12 @@ bool check_created_name(TransactionContext& context, const Translation& translat
 
 bool create_object(TransactionContext& context, StatementPlan& plan) {
   const size_t earlier_count = context.schema.list_objects().size();
-  CompiledStatement& statement = plan.compile(context);
-  if (plan.get_parsed().verb != "CREATE TRIGGER" && !check_created_name(context, statement.get_translation()))
-    return false;
-  statement.run({}, nullptr);
+  run_without_index_fill(context.connection, [&] {
+    CompiledStatement& statement = plan.compile(context);
+    if (plan.get_parsed().verb == "CREATE TRIGGER" ||
+        check_created_name(context, statement.get_translation()))
+      statement.run({}, nullptr);
+  });
   const std::vector<SchemaObject> objects = context.schema.list_objects();
   if (objects.size() == earlier_count) return false;
   const SchemaObject& created = objects[earlier_count];
@@ -93,6 +96,7 @@ bool create_object(TransactionContext& context, StatementPlan& plan) {
     check_keys_differ(load_stored_table(context, created.name));
     context.rows.check_new_table(created.name);
   }
+  if (created.type == "index") fill_index(context, created.name);
   return true;
 }
 

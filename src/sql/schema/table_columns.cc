@@ -6,6 +6,7 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "sql/long_changes/change_claims.h"
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/alteration_check.h"
 #include "sql/schema/definition_checks.h"
@@ -222,6 +223,7 @@ void drop_column(TransactionContext& context, const CatalogEntry& table, const s
   const std::string change = fmt::format(R"(drop column "{}" of table "{}")", entry.name, table.name);
   const std::string text =
       fmt::format("ALTER TABLE {} DROP COLUMN {}", quote_identifier(table.name), quote_identifier(column));
+  undo_table_changes(context, table.name, entry.name);
   retain_table_columns(context, table.name);
   drop_dependents(context, table, entry.name, change, cascades);
   // A trigger that needs one of the constraints compiles only while that exists.

@@ -6,6 +6,7 @@
 #include "dialect/catalog/stored_columns.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
+#include "sql/long_changes/change_claims.h"
 #include "sql/schema/constraint_change.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/stored_definition.h"
@@ -128,6 +129,7 @@ void rebuild_table(TransactionContext& context, StoredTable table, const std::st
                    const std::string& expression) {
   Connection& connection = context.connection;
   const std::string name = load_table_object(context, table.name).name;
+  undo_table_changes(context, name);
   std::vector<SchemaObject> attachments = context.schema.list_table_objects(name);
   std::erase_if(attachments,
                 [](const SchemaObject& object) { return object.type == "table" || object.sql.empty(); });

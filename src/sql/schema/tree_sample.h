@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "storage/pages/page_transaction.h"
+#include "sqlite/connection.h"
 
 namespace quorate::sql {
 
@@ -17,7 +17,7 @@ using SampledPageVisitor = absl::FunctionRef<void(const SampledPage&)>;
 
 // Visits up to `max_leaf_count` evenly spread leaves of the b-tree, in the order of their keys, and their
 // ancestors. Throws SqlException XX001, which names `relation`, if a page is malformed.
-void sample_tree(storage::PageTransaction& pages, storage::PageNumber root, const std::string& relation,
+void sample_tree(Connection& connection, storage::PageNumber root, const std::string& relation,
                  size_t max_leaf_count, SampledPageVisitor visitor);
 
 }  // namespace quorate::sql

@@ -1,0 +1,65 @@
+#include "sql/long_changes/change_claims.h"
+
+#include "dialect/syntax/ascii.h"
+#include "dialect/syntax/table_names.h"
+#include "sql/long_changes/change_handler.h"
+#include "sql/long_changes/change_store.h"
+#include "sql/schema/relation_size.h"
+#include "sqlite/nondeterministic_error.h"
+
+namespace quorate::sql {
+namespace {
+
+bool is_outdated(TransactionContext& context, const SteppedChange& change) {
+  return !change.failure && get_change_handler(change.request.kind).describe_dependencies(context, change) !=
+                                change.dependencies;
+}
+
+void undo_changes_if(TransactionContext& context, absl::FunctionRef<bool(const SteppedChange&)> predicate) {
+  for (const SteppedChange& change : list_changes(context)) {
+    if (!predicate(change)) continue;
+    undo_change(context, change);
+    remove_change(context, change.id);
+  }
+}
+
+}  // namespace
+
+std::optional<SteppedChange> claim_change(TransactionContext& context, const ChangeRequest& request) {
+  const std::optional<ChangeOptions> options = find_change_options(context.settings);
+  if (!options) return std::nullopt;
+  const int64_t id = request.compute_id();
+  if (const auto outcome = std::ranges::find(options->outcomes, id, &ChangeOptions::Outcome::id);
+      outcome != options->outcomes.end()) {
+    if (outcome->error) throw SqlException(*outcome->error);
+    return std::nullopt;
+  }
+  if (std::optional<SteppedChange> change = find_change(context, id);
+      change && change->is_ready && !is_outdated(context, *change)) {
+    remove_change(context, id);
+    return change;
+  }
+  // A statement in the log was not stopped, and a size may differ between layouts.
+  if (!context.inputs.may_reject_statement() ||
+      estimate_table_size(context, request.table).byte_count < options->min_table_bytes)
+    return std::nullopt;
+  throw NondeterministicError{make_change_needed_error({request, may_have_written(context, request.table)})};
+}
+
+bool may_have_written(const TransactionContext& context, const std::string& table) {
+  return std::ranges::any_of(context.block_written_tables,
+                             [&](const auto& entry) { return equals_ignoring_case(entry.first, table); });
+}
+
+void undo_table_changes(TransactionContext& context, const std::string& table, const std::string& column) {
+  undo_changes_if(context, [&](const SteppedChange& change) {
+    return equals_ignoring_case(change.request.table, table) &&
+           (column.empty() || has_name(change.dependencies, column));
+  });
+}
+
+void undo_outdated_changes(TransactionContext& context) {
+  undo_changes_if(context, [&](const SteppedChange& change) { return is_outdated(context, change); });
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,357 @@
+#include "sql/long_changes/index_build.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/functions/collations.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/table_names.h"
+#include "sql/direct/btree_cursor.h"
+#include "sql/long_changes/entry_sorter.h"
+#include "sql/long_changes/garbage.h"
+#include "sql/schema/relation_size.h"
+#include "sqlite/authorizer.h"
+#include "sqlite/nondeterministic_error.h"
+#include "sqlite/sqlite_value.h"
+
+namespace quorate::sql {
+namespace {
+
+using direct::BtreeCursor, direct::Bytes, direct::Fallback, direct::KeyOrder, direct::kRecordSlackBytes;
+
+constexpr size_t kMaxSortBytes = 128 * kMiB;
+// Of one snapshot.
+constexpr size_t kMaxScannedBytes = kMiB;
+constexpr Duration kMaxScanDuration = std::chrono::milliseconds(50);
+constexpr size_t kMaxStepBytes = 192 * kKiB;
+constexpr size_t kMaxViewCount = 64;
+
+struct IndexSpecification {
+  bool is_unique = false;
+  std::string body;
+};
+
+// SteppedChange::state.
+struct BuildState {
+  std::string last_record;  // Of the last step. A new master needs only the entries above it.
+  uint64_t entry_count = 0;
+};
+
+std::string get_tombstones_name(const SteppedChange& change) {
+  return fmt::format("{}tombstones_{}", kInternalPrefix, change.id);
+}
+
+Bytes view_bytes(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
+// A list of records, each after its size.
+void append_record(std::string& records, Bytes record) {
+  uint8_t size[direct::kMaxVarintBytes];
+  records.append(size, direct::write_varint(size, record.size()));
+  records.append(reinterpret_cast<const char*>(record.data()), record.size());
+}
+
+// Readable slack follows each record.
+void visit_records(std::string records, absl::FunctionRef<void(Bytes)> visit) {
+  const size_t size = records.size();
+  records.resize(size + kRecordSlackBytes);
+  const Bytes bytes = view_bytes(records).first(size);
+  for (const uint8_t* input = bytes.data(); input < bytes.data() + size;) {
+    const size_t record_size = direct::read_varint(input);
+    visit({input, record_size});
+    input += record_size;
+  }
+}
+
+[[noreturn]] void throw_unbuildable(const SteppedChange& change, std::string_view reason) {
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kProgramLimitExceeded,
+            .message = fmt::format("cannot build the index {} in steps: {}",
+                                   quote_for_message(change.request.subject), reason),
+            .hint = fmt::format("An entry may have {} bytes. Index a hash of a longer value, or SET "
+                                "quorate.stepped_change_threshold = off.",
+                                direct::kMaxValueBytes)});
+}
+
+// The query of the index's entries, which also describes the index.
+class EntryScan {
+ public:
+  EntryScan(Connection& connection, const std::string& index)
+      : statement_(connection.prepare_statement("REINDEX main." + quote_identifier(index)).handle) {
+    SqliteInstruction open{};
+    int address = 0;
+    do sqlite3_get_instruction(statement_.get(), nullptr, ++address, &open);
+    while (std::string_view(open.opcode) != "OpenRead");
+    root_ = static_cast<storage::PageNumber>(open.p2);
+    std::vector<FieldOrder> fields(open.field_count);
+    for (int index_of_field = 0; FieldOrder & field : fields)
+      sqlite3_get_field_order(statement_.get(), nullptr, address, index_of_field++, &field);
+    order_ = KeyOrder(std::move(fields), open.field_count);
+  }
+
+  sqlite3_stmt* get_statement() const { return statement_.get(); }
+  storage::PageNumber get_root() const { return root_; }
+  const KeyOrder& get_order() const { return order_; }
+
+ private:
+  StatementHandle statement_;
+  storage::PageNumber root_ = 0;
+  KeyOrder order_;
+};
+
+// The comparator of an enum or a locale belongs to one connection, and so cannot serve a whole sort.
+bool is_static_collation(const FieldOrder& field) {
+  return field.collation == nullptr || std::ranges::any_of(get_collations(), [&](const Collation& collation) {
+           return &collation == field.collation;
+         });
+}
+
+// The entries of some rows.
+struct ScannedRange {
+  std::string records;
+  uint64_t row_count = 0;
+  Row last_key;  // Empty at the end of the table.
+};
+
+ScannedRange scan_range(Connection& connection, const SteppedChange& change, const Row& previous_key) {
+  const EntryScan scan(connection, get_built_index_name(change));
+  sqlite3_stmt* const statement = scan.get_statement();
+  if (!previous_key.empty()) bind_values(statement, previous_key);
+  ScannedRange range;
+  const TimePoint deadline = Clock::now() + kMaxScanDuration;
+  while (connection.step_statement(statement)) {
+    const Datum record = view_value(sqlite3_column_value(statement, 0));
+    if (record.has_bytes()) {
+      if (record.size > direct::kMaxValueBytes) throw_unbuildable(change, "an entry is too long");
+      append_record(range.records, direct::get_record_bytes(record));
+    }
+    if ((++range.row_count % 64 != 0 || Clock::now() < deadline) && range.records.size() < kMaxScannedBytes)
+      continue;
+    for (int index = 1; index < sqlite3_column_count(statement); ++index)
+      range.last_key.push_back(copy_value(sqlite3_column_value(statement, index)));
+    break;
+  }
+  return range;
+}
+
+// Adds the entries above `last_record` to `sorter`. Returns their number.
+uint64_t scan_table(ChangeDriver& driver, const KeyOrder& order, std::string last_record,
+                    uint64_t estimated_row_count, EntrySorter& sorter) {
+  std::vector<Datum> last_key;
+  if (const size_t size = last_record.size(); size != 0) {
+    last_record.resize(size + kRecordSlackBytes);
+    direct::unpack_record(view_bytes(last_record).first(size), last_key);
+  }
+  uint64_t row_count = 0;
+  uint64_t entry_count = 0;
+  ScannedRange range;
+  do {
+    driver.report_progress(
+        {"building index: scanning table", row_count, std::max(row_count, estimated_row_count)});
+    const Row previous_key = std::move(range.last_key);
+    driver.read_snapshot([&](TransactionContext& context, const SteppedChange& change) {
+      range = scan_range(context.connection, change, previous_key);
+    });
+    row_count += range.row_count;
+    visit_records(std::move(range.records), [&](Bytes record) {
+      if (!last_key.empty() && direct::compare_record(record, last_key, order) <= 0) return;
+      sorter.add_record(record);
+      ++entry_count;
+    });
+  } while (!range.last_key.empty());
+  return entry_count;
+}
+
+void submit_entries(ChangeDriver& driver, EntrySorter& sorter, ChangeProgress progress) {
+  for (Bytes record = sorter.read_record(); !record.empty();) {
+    std::string records;
+    size_t count = 0;
+    for (const size_t max_count = driver.get_step_unit_count();
+         !record.empty() && count < max_count && records.size() < kMaxStepBytes; ++count) {
+      append_record(records, record);
+      record = sorter.read_record();
+    }
+    progress.done_count += count;
+    driver.report_progress(progress);
+    driver.submit_step(std::move(records), count);
+  }
+}
+
+struct DuplicateKey {};
+
+[[noreturn]] void throw_duplicate(TransactionContext& context, const ChangeRequest& request) {
+  const std::string name = split_stored_name(context.schema, request.subject).name;
+  throw SqlException(Error{.sqlstate = sqlstate::kUniqueViolation,
+                           .message = "could not create unique index " + quote_for_message(name),
+                           .detail = "Two rows have the same key.",
+                           .table = split_stored_name(context.schema, request.table).name,
+                           .constraint = name});
+}
+
+// Inserts ascending entries. Methods throw Fallback and DuplicateKey.
+class EntryInserter {
+ public:
+  EntryInserter(TransactionContext& context, const SteppedChange& change)
+      : scan_(context.connection, get_built_index_name(change)) {
+    const auto [is_unique, body] = decode<IndexSpecification>(change.request.definition);
+    if (is_unique) {
+      const IndexDefinition definition = parse_index_body(body);
+      unique_field_count_ = definition.keys.size();
+      // See patches/sqlite/unique-key-options.patch.
+      has_equal_nulls_ = has_token(body, [](const Token& token, const Token& next) {
+        return token.is("NULLS") && next.is_any({"FIRST", "LAST"});
+      });
+    }
+    const storage::PageNumber tombstones_root =
+        EntryScan(context.connection, get_tombstones_name(change)).get_root();
+    pages_.emplace(context.connection.get_pages());
+    index_.open_tree(*pages_, scan_.get_root(), scan_.get_order(), /*is_for_write=*/true);
+    tombstones_.open_tree(*pages_, tombstones_root, scan_.get_order(), /*is_for_write=*/false);
+  }
+
+  void insert_record(Bytes record) {
+    if (pages_->get_view_count() > kMaxViewCount) {
+      pages_->release_views();
+      index_.view_pages_again();
+      tombstones_.view_pages_again();
+    }
+    direct::unpack_record(record, key_);
+    if (has_tombstone()) return;
+    std::span<const Datum> searched_key = std::span(key_).first(unique_field_count_);
+    if (searched_key.empty() || (!has_equal_nulls_ && std::ranges::any_of(searched_key, &Datum::is_null)))
+      searched_key = key_;
+    if (!index_.find_following_key(searched_key)) return index_.put_key(key_, record, /*reuses_search=*/true);
+    if (index_.compare_key(key_) != 0) throw DuplicateKey();
+  }
+
+  void commit_changes() { pages_->commit_changes(); }
+
+ private:
+  // Keeps the cursor on the first tombstone that is not below the key.
+  bool has_tombstone() {
+    if (!has_more_tombstones_ || (*has_more_tombstones_ && tombstones_.compare_key(key_) < 0))
+      has_more_tombstones_ = tombstones_.seek_bound(key_, /*is_forward=*/true, /*is_inclusive=*/true);
+    return *has_more_tombstones_ && tombstones_.compare_key(key_) == 0;
+  }
+
+  const EntryScan scan_;
+  size_t unique_field_count_ = 0;
+  bool has_equal_nulls_ = false;
+  std::optional<storage::StatementPages> pages_;
+  BtreeCursor index_;
+  BtreeCursor tombstones_;
+  std::optional<bool> has_more_tombstones_;
+  std::vector<Datum> key_;
+};
+
+class IndexBuildHandler final : public ChangeHandler {
+  void begin_change(TransactionContext& context, SteppedChange& change) const override {
+    const auto [is_unique, body] = decode<IndexSpecification>(change.request.definition);
+    for (const std::string& name : {get_built_index_name(change), get_tombstones_name(change)}) {
+      context.connection.run_query(fmt::format("CREATE {}INDEX {} ON {} {}", is_unique ? "UNIQUE " : "",
+                                               quote_identifier(name), quote_identifier(change.request.table),
+                                               body));
+    }
+    if (!std::ranges::all_of(EntryScan(context.connection, get_built_index_name(change)).get_order().fields,
+                             is_static_collation))
+      throw_unbuildable(change, "it has the collation of an enum or a locale");
+    change.state = encode(BuildState());
+  }
+
+  void drive_change(ChangeDriver& driver) const override {
+    const auto [last_record, done_count] = decode<BuildState>(driver.get_change().state);
+    KeyOrder order;
+    uint64_t estimated_row_count = 0;
+    driver.read_snapshot([&](TransactionContext& context, const SteppedChange& change) {
+      order = EntryScan(context.connection, get_built_index_name(change)).get_order();
+      estimated_row_count = estimate_table_size(context, change.request.table).row_count;
+    });
+    EntrySorter sorter(order, std::min(get_memory_shares().limit_bytes / 64, kMaxSortBytes),
+                       [&driver] { driver.check_interrupt(); });
+    try {
+      const uint64_t entry_count = scan_table(driver, order, last_record, estimated_row_count, sorter);
+      submit_entries(driver, sorter,
+                     {"building index: loading tuples in tree", done_count, done_count + entry_count});
+    } catch (const Fallback& fallback) {
+      throw_unbuildable(driver.get_change(), fallback.reason);
+    }
+  }
+
+  void apply_step(TransactionContext& context, SteppedChange& change,
+                  std::string_view payload) const override {
+    auto state = decode<BuildState>(change.state);
+    try {
+      EntryInserter inserter(context, change);
+      size_t last_size = 0;
+      // An error of the pages, such as a full pool, is this node's alone.
+      call_external([&] {
+        visit_records(std::string(payload), [&](Bytes record) {
+          inserter.insert_record(record);
+          last_size = record.size();
+          ++state.entry_count;
+        });
+        inserter.commit_changes();
+      });
+      state.last_record = payload.substr(payload.size() - last_size);
+    } catch (const Fallback& fallback) {
+      throw_unbuildable(change, fallback.reason);
+    } catch (const DuplicateKey&) {
+      throw_duplicate(context, change.request);
+    }
+    context.connection.revalidate_cached_pages();
+    change.state = encode(state);
+  }
+
+  void undo_change(TransactionContext& context, const SteppedChange& change) const override {
+    for (const std::string& name : {get_built_index_name(change), get_tombstones_name(change)})
+      drop_hidden_index(context, name);
+  }
+
+  // The hidden indexes, and what decides the value of each column in their entries.
+  std::string describe_dependencies(TransactionContext& context, const SteppedChange& change) const override {
+    const std::string name = get_built_index_name(change);
+    std::string description;
+    for (const Row& row : context.connection.run_query("SELECT sql FROM sqlite_schema WHERE name IN (?1, ?2)",
+                                                       {name, get_tombstones_name(change)}))
+      description += get_text(row[0]) + "\n;";
+    for (const Row& row : context.connection.run_query(
+             "SELECT name, coll, \"desc\" FROM pragma_index_xinfo(?1) WHERE name NOT NULL", {name})) {
+      description += fmt::format("{} {} {};", quote_identifier(get_text(row[0])),
+                                 quote_identifier(get_text(row[1])), std::get<int64_t>(row[2]));
+    }
+    const std::vector<SchemaObject> objects = context.schema.list_table_objects(change.request.table);
+    const auto table = std::ranges::find(objects, "table", &SchemaObject::type);
+    if (table == objects.end()) return description;
+    // A generated column reads only columns that are not generated, or earlier ones.
+    std::vector<StoredColumn> columns = parse_stored_table(table->sql).columns;
+    std::ranges::reverse(columns);
+    std::ranges::stable_partition(columns,
+                                  [](const StoredColumn& column) { return !column.generated_sql.empty(); });
+    for (const StoredColumn& column : columns) {
+      if (!has_name(description, column.name)) continue;
+      description += fmt::format("{}\n{}\n{}\n{}\n;", column.type_sql, column.collation_sql,
+                                 column.generated_sql, column.missing_sql);
+    }
+    return description;
+  }
+};
+
+}  // namespace
+
+const ChangeHandler& get_index_build_handler() {
+  static const IndexBuildHandler kHandler;
+  return kHandler;
+}
+
+ChangeRequest make_index_request(const std::string& table, const std::string& name, bool is_unique,
+                                 std::string_view body) {
+  return {ChangeKind::kIndex, table, name, encode(IndexSpecification{is_unique, std::string(body)})};
+}
+
+// A writer's duplicate is reported with the part behind the space.
+std::string get_built_index_name(const SteppedChange& change) {
+  return fmt::format("{}building_{} {}", kInternalPrefix, change.id, change.request.subject);
+}
+
+}  // namespace quorate::sql
