@@ -19,13 +19,19 @@ constexpr double kMaxDirtyFraction = 0.5;
 
 double get_cycle_fraction(const CheckpointBacklog& backlog) {
   const double seconds = std::chrono::duration<double>(backlog.age).count();
+  const double counted_seconds = std::chrono::duration<double>(backlog.age - backlog.deferral).count();
   const auto entry_count = static_cast<double>(backlog.entry_count);
   return std::max({seconds / kLongCycleSeconds,
-                   std::min(seconds / kShortCycleSeconds, entry_count / kShortCycleEntryCount),
+                   std::min(counted_seconds / kShortCycleSeconds, entry_count / kShortCycleEntryCount),
                    entry_count / kMaxCycleEntryCount});
 }
 
 }  // namespace
+
+Duration get_checkpoint_deferral(Duration elapsed, bool is_data_cold, bool is_disk_congested) {
+  if (is_data_cold) return {};
+  return is_disk_congested ? elapsed : elapsed / 2;
+}
 
 double get_checkpoint_urgency(const CheckpointBacklog& backlog) {
   return std::max(get_cycle_fraction(backlog), backlog.dirty_fraction / kDueDirtyFraction);

@@ -11,7 +11,12 @@ struct CheckpointBacklog {
   uint64_t entry_count = 0;
   double dirty_fraction = 0;          // Of the cache, now.
   double initial_dirty_fraction = 0;  // At that start.
+  Duration deferral{};                // The part of `age` that does not count toward the short cycle.
 };
+
+// The deferral that `elapsed` adds. The replay of cold data is slow and its checkpoints share few pages, so
+// it gets none.
+Duration get_checkpoint_deferral(Duration elapsed, bool is_data_cold, bool is_disk_congested);
 
 // The next checkpoint is due when this reaches 1.
 double get_checkpoint_urgency(const CheckpointBacklog& backlog);

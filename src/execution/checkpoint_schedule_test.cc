@@ -61,6 +61,20 @@ TEST(CheckpointScheduleTest, WritesSteadilyAndBoundsTheReplayAndTheDirtyPagesFor
   }
 }
 
+TEST(CheckpointScheduleTest, DeferralLengthensOnlyTheShortCycle) {
+  const auto get_cycle_seconds = [](bool is_data_cold, bool is_disk_congested) {
+    CheckpointBacklog backlog;
+    for (; get_checkpoint_urgency(backlog) < 1; backlog.entry_count += 40'000) {
+      backlog.age += std::chrono::seconds(1);
+      backlog.deferral += get_checkpoint_deferral(std::chrono::seconds(1), is_data_cold, is_disk_congested);
+    }
+    return backlog.age / std::chrono::seconds(1);
+  };
+  EXPECT_EQ(get_cycle_seconds(/*is_data_cold=*/true, /*is_disk_congested=*/true), 5);
+  EXPECT_EQ(get_cycle_seconds(/*is_data_cold=*/false, /*is_disk_congested=*/false), 10);
+  EXPECT_EQ(get_cycle_seconds(/*is_data_cold=*/false, /*is_disk_congested=*/true), 20);
+}
+
 TEST(CheckpointScheduleTest, LightLoadHasTheLongCycle) {
   EXPECT_LT(get_checkpoint_urgency({std::chrono::seconds(29), 50'000}), 1);
   EXPECT_GE(get_checkpoint_urgency({std::chrono::seconds(30), 1}), 1);

@@ -34,10 +34,12 @@ class Checkpointer {
   Duration get_disk_wait() const { return std::max(Clock::now() - step_started_at_.load(), Duration{}); }
 
  private:
+  void update_deferral();
   bool is_due() const;
   CheckpointBacklog get_backlog() const;
   void write_checkpoint();
   bool pace_write(size_t byte_count, TimePoint& next_write_at);
+  bool is_awaited() const;
   double get_min_bytes_per_second() const;
 
   storage::PageStore& pages_;
@@ -52,6 +54,8 @@ class Checkpointer {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<TimePoint> step_started_at_ = TimePoint::max();
   std::atomic<Index> commit_index_;
+  std::atomic<Duration> deferral_{};
+  TimePoint deferral_updated_at_ = Clock::now();  // Only start_if_due uses it.
   // Of the last checkpoint's start. They do not change while it runs.
   TimePoint started_at_ = Clock::now();
   double initial_dirty_fraction_ = 0;

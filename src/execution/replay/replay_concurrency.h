@@ -22,7 +22,7 @@ class ReplayConcurrency {
     max_worker_count_ = std::max(max_worker_count_, worker_count);
     if (total_duration_ < kSampleDuration) return;
     const size_t used_count = std::min(count_, max_worker_count_);
-    if (used_count > 1 && total_wait_ * used_count * 100 > total_duration_ * kMaxIdlePercent) {
+    if (used_count > kMinCount && total_wait_ * used_count * 100 > total_duration_ * kMaxIdlePercent) {
       count_ = used_count - 1;
       sample_count_ = 0;
     } else if (++sample_count_ % kSamplesBetweenIncreases == 0) {
@@ -33,6 +33,8 @@ class ReplayConcurrency {
   }
 
  private:
+  // One preempted worker looks like a serial load, and a single worker falls behind until the next increase.
+  static constexpr size_t kMinCount = 2;
   static constexpr Duration kSampleDuration = std::chrono::milliseconds(10);
   static constexpr int kMaxIdlePercent = 75;  // Of one worker.
   static constexpr uint64_t kSamplesBetweenIncreases = 6;

@@ -60,5 +60,11 @@ TEST(ReplayConcurrencyTest, StaysNearTheNumberOfWorkersThatDoNotWait) {
   EXPECT_NEAR(static_cast<double>(count_sum) / kRunCount, 3.1, 0.1);
 }
 
+TEST(ReplayConcurrencyTest, KeepsTwoWorkersAfterOneHasWaitedForTheOther) {
+  ReplayConcurrency concurrency(3);
+  concurrency.record_run(microseconds(10'000), microseconds(5000), 2);
+  EXPECT_GE(concurrency.get_count(), 2);
+}
+
 }  // namespace
 }  // namespace quorate::execution

@@ -73,8 +73,7 @@ class PageRepair {
     std::vector<PageNumber> written;
     written.reserve(sources_.size());
     for (const auto& [number, source] : sources_) written.push_back(number);
-    const storage::CheckpointPlan plan =
-        plan_checkpoint(checkpoint_->layout, written, list_freed_pages(), [](PageNumber) { return false; });
+    const storage::CheckpointPlan plan = plan_checkpoint(checkpoint_->layout, written, list_freed_pages());
     target_.commit_checkpoint(
         checkpoint_->metadata, plan,
         [this](PageNumber number, PageSpan output) { format_page(number, output); }, storage::skip_pacing);

@@ -1,8 +1,6 @@
 // Decides which pages a checkpoint writes, and how. Does no I/O.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "storage/pages/page_format.h"
 #include "storage/pages/page_set.h"
 
@@ -38,9 +36,8 @@ struct CheckpointPlan {
   std::vector<PageNumber> journaled_pages;
 };
 
-// `written` and `freed` are the changes since `previous`. Short gaps between written pages are filled
-// with unchanged pages for which `is_cached` holds, because one long write costs less than two short ones.
+// `written` and `freed` are the changes since `previous`.
 CheckpointPlan plan_checkpoint(const FileLayout& previous, std::span<const PageNumber> written,
-                               const PageSet& freed, absl::FunctionRef<bool(PageNumber)> is_cached);
+                               const PageSet& freed);
 
 }  // namespace quorate::storage

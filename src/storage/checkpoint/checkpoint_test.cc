@@ -127,8 +127,8 @@ TEST(CheckpointTest, FreelistStaysValidAcrossRegionsAndRestarts) {
 TEST(CheckpointPlanTest, JournalsOnlyRunsThatThePreviousCheckpointUses) {
   const FileLayout previous{100, PageSet({{50, 60}})};
   const std::vector<PageNumber> written = {20, 23, 50, 51, 100, 101, 102};
-  const CheckpointPlan plan = plan_checkpoint(previous, written, {}, [](PageNumber) { return true; });
-  EXPECT_THAT(plan.journaled_pages, ElementsAre(1, 20, 21, 22, 23, 59, 100));
+  const CheckpointPlan plan = plan_checkpoint(previous, written, {});
+  EXPECT_THAT(plan.journaled_pages, ElementsAre(1, 20, 23, 59, 100));
   EXPECT_THAT(plan.direct_pages, ElementsAre(50, 51, 101, 102));
 }
 
@@ -136,8 +136,7 @@ TEST(CheckpointPlanTest, LockBytePageIsNeitherAllocatedNorFree) {
   PageAllocator allocator({}, kLockBytePage - 2);
   const std::vector<PageNumber> written = {allocator.allocate_page(), allocator.allocate_page()};
   EXPECT_THAT(written, ElementsAre(kLockBytePage - 1, kLockBytePage + 1));
-  const CheckpointPlan plan =
-      plan_checkpoint({kLockBytePage - 2}, written, {}, [](PageNumber) { return false; });
+  const CheckpointPlan plan = plan_checkpoint({kLockBytePage - 2}, written, {});
   EXPECT_THAT(plan.layout.free_pages.get_ranges(), IsEmpty());
 }
 

@@ -246,6 +246,11 @@ void JournaledFile::publish_segment() {
   segments_.push_back(segment);
 }
 
+size_t JournaledFile::count_segments() {
+  const std::scoped_lock lock(manifest_mutex_);
+  return segments_.size();
+}
+
 std::optional<size_t> JournaledFile::write_back_pages(size_t max_write_count) {
   const std::scoped_lock write_back_lock(write_back_mutex_);
   std::unique_lock lock(manifest_mutex_);

@@ -41,6 +41,7 @@ class JournaledFile final : public File {
   std::optional<size_t> write_back_pages(size_t max_write_count);
   // The pages of all published segments, superseded ones included.
   size_t get_journal_page_count() const { return journal_page_count_; }
+  size_t count_segments();
   std::filesystem::path get_journal_path() const { return directory_ / kJournalFileName; }
   bool is_in_journal(PageNumber number) const { return find_page(number).has_value(); }
 

@@ -4,11 +4,14 @@
 
 #include "base/metrics.h"
 #include "base/thread.h"
+#include "storage/log/flush_monitor.h"
 
 namespace quorate::storage {
 namespace {
 
 constexpr double kMinShare = 0.15;
+// Past this fraction of the limit, the load is a long one, and slow flushes no longer pause the write-back.
+constexpr double kYieldingFillFraction = 0.2;
 // The share rises to 1 between these fractions of the limit.
 constexpr double kLowFillFraction = 0.6;
 constexpr double kHighFillFraction = 0.95;
@@ -17,6 +20,8 @@ constexpr size_t kPacedWriteCount = 4;
 constexpr size_t kUrgentWriteCount = 16;
 // One stall of the disk must not stop the write-back for several times as long.
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
+// Under load, the next checkpoints supersede many pages of the newest segments.
+constexpr size_t kDeferredSegmentCount = 4;
 constexpr Duration kIdlePause = std::chrono::hours(1);
 // Of the space that is free or that the segments have. So the limit falls as other files fill the disk.
 constexpr double kMaxSpaceFraction = 0.5;
@@ -59,6 +64,13 @@ double WriteBack::get_fill_fraction() const {
   return static_cast<double>(file_.get_journal_page_count() * kPageBytes) / static_cast<double>(limit_bytes_);
 }
 
+bool WriteBack::should_yield(TimePoint now) const {
+  if (is_hurried_ || get_fill_fraction() > kLowFillFraction) return false;
+  const FlushMonitor& monitor = get_flush_monitor();
+  return (monitor.is_log_busy(now) && file_.count_segments() <= kDeferredSegmentCount) ||
+         (monitor.is_disk_congested(now) && get_fill_fraction() < kYieldingFillFraction);
+}
+
 // Returns the pause before the next step.
 Duration WriteBack::run_step() {
   static auto& written_count = metrics::get_counter("quorate_written_back_pages_total",
@@ -67,10 +79,11 @@ Duration WriteBack::run_step() {
       metrics::get_gauge("quorate_journal_bytes", "Checkpointed pages that wait to be written back");
   const double share = is_hurried_ ? 1 : get_write_back_share(get_fill_fraction());
   const TimePoint started_at = Clock::now();
+  journal_gauge.Set(static_cast<double>(file_.get_journal_page_count() * kPageBytes));
+  if (should_yield(started_at)) return kMaxPause;
   const std::optional<size_t> byte_count = file_.write_back_pages(is_hurried_ ? File::kMaxBatchWriteCount
                                                                   : share < 1 ? kPacedWriteCount
                                                                               : kUrgentWriteCount);
-  journal_gauge.Set(static_cast<double>(file_.get_journal_page_count() * kPageBytes));
   if (!byte_count) return kIdlePause;
   written_count.Increment(static_cast<double>(*byte_count) / kPageBytes);
   return std::min(std::chrono::duration_cast<Duration>((Clock::now() - started_at) * (1 / share - 1)),

@@ -30,6 +30,7 @@ class WriteBack {
  private:
   void update_limit();
   double get_fill_fraction() const;
+  bool should_yield(TimePoint now) const;
   Duration run_step();
 
   JournaledFile& file_;

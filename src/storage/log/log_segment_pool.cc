@@ -62,7 +62,7 @@ void SegmentPool::prepare_spare(size_t size, FillPaceFunction pace) {
   }
   const std::filesystem::path path = directory_ / "spare.tmp";
   try {
-    if (!write_zeros(path, size, pace)) return file_system_.remove_file(path);
+    write_zeros(path, size, pace);
   } catch (const StorageError&) {
     file_system_.remove_file(path);  // On a full disk, the log itself needs the space.
     throw;
@@ -98,19 +98,19 @@ void SegmentPool::add_spare(const std::filesystem::path& source) {
   spare_ids_.push_back(last_id_);
 }
 
-bool SegmentPool::write_zeros(const std::filesystem::path& path, size_t size, FillPaceFunction pace) {
+void SegmentPool::write_zeros(const std::filesystem::path& path, size_t size, FillPaceFunction pace) {
   const auto file = file_system_.open_file(path, Caching::kDirect);
   file->resize(0);
   const AlignedBuffer zeros(kZeroFillWriteBytes);
   size = round_up_to_direct_io_alignment(size);
-  for (size_t offset = 0; offset < size;) {
+  for (size_t offset = 0; offset < size && pace(offset);) {
     const size_t byte_count = std::min(zeros.size(), size - offset);
     file->write_at(offset, zeros.get_span(0, byte_count));
     offset += byte_count;
-    if (offset == size || offset % kZeroFillFlushBytes == 0) file->flush();
-    if (offset < size && !pace(offset)) return false;
+    if (offset % kZeroFillFlushBytes == 0) file->flush();
   }
-  return true;
+  file->resize(size);
+  file->flush();
 }
 
 }  // namespace quorate::storage

@@ -18,7 +18,8 @@ struct LogOptions {
   size_t max_segment_bytes = 64 * kMiB;
 };
 
-// Called after each write of zeros, with their total so far. It may wait, and returns false to give up.
+// Called before each write of zeros, with their total so far. It may wait. If it returns false, the rest of
+// the file is only allocated.
 using FillPaceFunction = absl::FunctionRef<bool(size_t filled_bytes)>;
 
 // Thread-safe, except that one thread at a time calls prepare_spare.
@@ -44,7 +45,7 @@ class SegmentPool {
   // Requires naming_mutex_. Returns false if none is left.
   bool reclaim_oldest_released(size_t min_spare_bytes);
   void add_spare(const std::filesystem::path& source);
-  bool write_zeros(const std::filesystem::path& path, size_t size, FillPaceFunction pace);
+  void write_zeros(const std::filesystem::path& path, size_t size, FillPaceFunction pace);
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;

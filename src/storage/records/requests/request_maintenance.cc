@@ -4,6 +4,7 @@
 
 #include "base/thread.h"
 #include "storage/damage_state.h"
+#include "storage/log/flush_monitor.h"
 #include "storage/records/requests/request_batch.h"
 
 namespace quorate::storage {
@@ -11,7 +12,10 @@ namespace {
 
 // While one thread spends minutes on a large merge, the other merges the new generations.
 constexpr size_t kThreadCount = 2;
-constexpr double kWrittenBytesPerSecond = 96.0 * kMiB;  // Of each thread.
+// Of each thread. All nodes merge at about the same time, and their logs' flushes wait for those writes.
+constexpr double kIdleBytesPerSecond = 96.0 * kMiB;
+constexpr double kBusyBytesPerSecond = 32.0 * kMiB;
+constexpr double kCongestedBytesPerSecond = 12.0 * kMiB;
 // Bounds the memory of a generation that a background thread writes.
 constexpr size_t kMaxBatchWriteCount = 200'000;
 constexpr size_t kMaxBatchBytes = 64 * kMiB;
@@ -20,6 +24,11 @@ constexpr size_t kMinAddedLaneCount = 2;
 constexpr uint64_t kLegacyId = 0;
 
 struct MaintenanceStopped : std::exception {};
+
+double get_bytes_per_second(TimePoint now) {
+  if (get_flush_monitor().is_disk_congested(now)) return kCongestedBytesPerSecond;
+  return get_flush_monitor().is_log_busy(now) ? kBusyBytesPerSecond : kIdleBytesPerSecond;
+}
 
 auto find_generation(auto& generations, uint64_t id) {
   return std::ranges::find(generations, id, &Generation::get_id);
@@ -261,8 +270,9 @@ WritePacer RequestStore::make_pacer() {
   return [this, next_write_at = Clock::now()](size_t byte_count) mutable {
     check_running();
     std::this_thread::sleep_until(next_write_at);
-    const std::chrono::duration<double> delay(static_cast<double>(byte_count) / kWrittenBytesPerSecond);
-    next_write_at = Clock::now() + std::chrono::duration_cast<Duration>(delay);
+    const TimePoint now = Clock::now();
+    const std::chrono::duration<double> delay(static_cast<double>(byte_count) / get_bytes_per_second(now));
+    next_write_at = now + std::chrono::duration_cast<Duration>(delay);
   };
 }
 
