@@ -21,17 +21,25 @@ struct StoredWrite {
   std::optional<std::string_view> value;
 };
 
-// Returns the offset of the next block.
-uint64_t read_block(const ImmutableFile& file, FileReader& reader, uint64_t offset, WriteVisitor visitor) {
+// Advances `offset` to the next block. Returns nothing for padding.
+std::string read_frame(const ImmutableFile& file, FileReader& reader, uint64_t& offset) {
   FrameSize size = 0;
   reader.read_bytes(offset, {reinterpret_cast<char*>(&size), sizeof size});
   offset += sizeof size;
-  if (size == 0) return (offset + kFilePayloadBytes - 1) / kFilePayloadBytes * kFilePayloadBytes;
+  if (offset + size > file.get_name().page_count * kFilePayloadBytes) {
+    throw CorruptionError(
+        fmt::format("the block at offset {} of {} passes its end", offset, file.get_path().string()));
+  }
+  std::string frame(size, '\0');
+  reader.read_bytes(offset, frame);
+  offset =
+      size != 0 ? offset + size : (offset + kFilePayloadBytes - 1) / kFilePayloadBytes * kFilePayloadBytes;
+  return frame;
+}
+
+void visit_frame(const ImmutableFile& file, std::string_view frame, WriteVisitor visitor) {
+  if (frame.empty()) return;
   try {
-    if (offset + size > file.get_name().page_count * kFilePayloadBytes)
-      throw DecodeError("it passes the end of the file");
-    std::string frame(size, '\0');
-    reader.read_bytes(offset, frame);
     const std::string block = decompress(frame, kMaxBlockBytes);
     Index index;
     for (Decoder decoder(block); !decoder.is_at_end();) {
@@ -40,10 +48,9 @@ uint64_t read_block(const ImmutableFile& file, FileReader& reader, uint64_t offs
       visitor({index, write.key, write.value});
     }
   } catch (const DecodeError& error) {
-    throw CorruptionError(fmt::format("the block at offset {} of {} is malformed: {}", offset,
-                                      file.get_path().string(), error.what()));
+    throw CorruptionError(
+        fmt::format("a block of {} is malformed: {}", file.get_path().string(), error.what()));
   }
-  return offset + size;
 }
 
 }  // namespace
@@ -70,9 +77,20 @@ void BlockWriter::add_file(const ImmutableFile& file) {
     region_.append_bytes(reader.read_page(page_index));
 }
 
+void BlockWriter::add_blocks_after(const ImmutableFile& file, Index index) {
+  FileReader reader(file, FileReader::kSequentialPageCount);
+  bool has_later_write = false;
+  for (uint64_t offset = 0; offset < file.get_name().page_count * kFilePayloadBytes;) {
+    const std::string frame = read_frame(file, reader, offset);
+    if (!has_later_write)
+      visit_frame(file, frame, [&](const RequestWrite& write) { has_later_write |= write.index > index; });
+    if (has_later_write && !frame.empty()) append_frame(frame);
+  }
+}
+
 std::shared_ptr<ImmutableFile> BlockWriter::finish_file() {
-  if (!block_.empty()) {
-    append_frame(compress(block_));
+  if (!block_.empty()) append_frame(compress(block_));
+  if (needs_padding_) {
     append_frame({});
     region_.end_page();
   }
@@ -84,17 +102,18 @@ void BlockWriter::append_frame(std::string_view frame) {
   const FrameSize size = static_cast<uint32_t>(frame.size());
   region_.append_bytes({reinterpret_cast<const char*>(&size), sizeof size});
   region_.append_bytes(frame);
+  needs_padding_ = true;
 }
 
 void visit_block(const ImmutableFile& file, uint64_t offset, WriteVisitor visitor) {
   FileReader reader(file, kTypicalBlockPageCount);
-  read_block(file, reader, offset, visitor);
+  visit_frame(file, read_frame(file, reader, offset), visitor);
 }
 
 void visit_all_blocks(const ImmutableFile& file, WriteVisitor visitor, const ReadPacer& pace) {
   FileReader reader(file, FileReader::kSequentialPageCount, pace);
   for (uint64_t offset = 0; offset < file.get_name().page_count * kFilePayloadBytes;)
-    offset = read_block(file, reader, offset, visitor);
+    visit_frame(file, read_frame(file, reader, offset), visitor);
 }
 
 }  // namespace quorate::storage

@@ -23,5 +23,32 @@ TEST(RecordBlocksTest, LargeRecordSharesItsBlockWithNoOther) {
   }
 }
 
+TEST(RecordBlocksTest, BlocksAfterAnIndexHaveAllLaterWritesOfAConcatenatedFile) {
+  SimulatedFileSystem file_system(1);
+  file_system.create_directory("/records");
+  const FileLocation location{file_system, "/records"};
+  const auto skip_pacing = [](size_t) {};
+  const std::string value(1000, 'x');
+  BlockWriter concatenation(location, skip_pacing);
+  for (uint64_t first_index = 1; first_index < 1000; first_index += 250) {
+    BlockWriter writer(location, skip_pacing);
+    for (uint64_t index = first_index; index < first_index + 250; ++index)
+      writer.add_write({{index}, "key", value});
+    concatenation.add_file(*writer.finish_file());
+  }
+  const std::shared_ptr<ImmutableFile> file = concatenation.finish_file();
+  for (const uint64_t base_index : {0, 100, 250, 251, 740, 999}) {
+    BlockWriter writer(location, skip_pacing);
+    writer.add_blocks_after(*file, {base_index});
+    std::vector<uint64_t> indexes;
+    visit_all_blocks(*writer.finish_file(),
+                     [&](const RequestWrite& write) { indexes.push_back(write.index.value); });
+    ASSERT_FALSE(indexes.empty());
+    EXPECT_LE(indexes.front(), base_index + 1);
+    EXPECT_GT(indexes.front() + 40, base_index);  // A block has 33 writes.
+    EXPECT_EQ(indexes.size(), 1001 - indexes.front());
+  }
+}
+
 }  // namespace
 }  // namespace quorate::storage
