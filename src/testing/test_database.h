@@ -53,8 +53,10 @@ class TestEnvironment final : public Environment {
 
   size_t get_max_working_memory_bytes() const override { return max_working_memory_bytes; }
   LockProbe* find_lock_probe() override { return lock_probe; }
+  bool is_first_execution() const override { return rejects_statements; }
 
   LockProbe* lock_probe = nullptr;
+  bool rejects_statements = false;  // As the master may.
   size_t max_working_memory_bytes = limits::kMaxWorkingMemoryBytes;
   int64_t time_us = 1'776'295'800'250'000;  // 2026-04-15 23:30:00.25 UTC
   RandomSeed seed{};

@@ -95,28 +95,48 @@ def is_known_difference(expected, actual):
     return any(text in str(expected) for text in ("operator does not exist", "default for", "on index"))
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_schema_changes_leave_the_same_state(postgres_database, cluster, seed):
+def compare_statements(postgres, quorate, seed, commits):
     generator = random.Random(seed)
     script = ["CREATE SCHEMA other"]
+    for connection in postgres, quorate:
+        connection.execute(script[0])
+    for _ in range(300):
+        statement = draw_statement(generator)
+        expected = try_statement(postgres, statement)
+        actual = try_statement(quorate, statement)
+        assert bool(actual) == bool(expected) or is_known_difference(expected, actual), (
+            f"{'; '.join(script)}; {statement}: {expected!r}, {actual!r}")
+        for connection in postgres, quorate:
+            if actual or expected:
+                connection.execute("ROLLBACK TO attempt")
+            connection.execute("RELEASE attempt")
+            if commits:
+                connection.commit()
+        if not actual and not expected:
+            script.append(statement)
+            assert read_state(quorate) == read_state(postgres), "; ".join(script)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_schema_changes_leave_the_same_state(postgres_database, cluster, seed):
     with (psycopg.connect(postgres_database, prepare_threshold=None) as postgres,
           psycopg.connect(cluster.nodes[-1].connection_string, prepare_threshold=None) as quorate):
         try:
-            for connection in postgres, quorate:
-                connection.execute(script[0])
-            for _ in range(300):
-                statement = draw_statement(generator)
-                expected = try_statement(postgres, statement)
-                actual = try_statement(quorate, statement)
-                assert bool(actual) == bool(expected) or is_known_difference(expected, actual), (
-                    f"{'; '.join(script)}; {statement}: {expected!r}, {actual!r}")
-                for connection in postgres, quorate:
-                    if actual or expected:
-                        connection.execute("ROLLBACK TO attempt")
-                    connection.execute("RELEASE attempt")
-                if not actual and not expected:
-                    script.append(statement)
-                    assert read_state(quorate) == read_state(postgres), "; ".join(script)
+            compare_statements(postgres, quorate, seed, commits=False)
         finally:
             postgres.rollback()
             quorate.rollback()
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT // 3))
+def test_schema_changes_in_steps_leave_the_same_state(postgres_database, start_cluster, seed):
+    node = start_cluster("--layout", "1", "--no-emulation").nodes[0]
+    with (psycopg.connect(postgres_database, prepare_threshold=None) as postgres,
+          psycopg.connect(node.connection_string, prepare_threshold=None,
+                          options="-c quorate.stepped_change_threshold=0") as quorate):
+        try:
+            compare_statements(postgres, quorate, seed, commits=True)
+        finally:
+            postgres.rollback()
+            postgres.execute("DROP SCHEMA IF EXISTS other, public CASCADE; CREATE SCHEMA public")
+            postgres.commit()

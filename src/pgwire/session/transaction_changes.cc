@@ -1,6 +1,4 @@
 // The part of a Transaction that waits for stepped changes. See sql/long_changes/stepped_change.h.
-#include <absl/strings/match.h>
-
 #include "node/interrupt.h"
 #include "node/step_support.h"
 #include "pgwire/session/transaction.h"
@@ -133,7 +131,7 @@ Task<std::optional<sql::ChangeOptions::Outcome>> Transaction::run_change(sql::Ne
   const int64_t id = without_steps.id;
   for (const HeldLoad& load : state_.loads) {
     for (const sql::TableLock& lock : load.definition.locks) {
-      if (lock.mode == sql::TableLockMode::kFork && absl::EqualsIgnoreCase(lock.table, needed.request.table))
+      if (lock.mode == sql::TableLockMode::kFork && needed.request.follows_table(lock.table))
         co_return without_steps;
     }
   }

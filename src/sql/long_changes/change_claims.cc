@@ -25,7 +25,8 @@ void undo_changes_if(TransactionContext& context, absl::FunctionRef<bool(const S
 
 }  // namespace
 
-std::optional<SteppedChange> claim_change(TransactionContext& context, const ChangeRequest& request) {
+std::optional<SteppedChange> claim_change(TransactionContext& context, const ChangeRequest& request,
+                                          const std::string& measured_table) {
   const std::optional<ChangeOptions> options = find_change_options(context.settings);
   if (!options) return std::nullopt;
   const int64_t id = request.compute_id();
@@ -41,9 +42,12 @@ std::optional<SteppedChange> claim_change(TransactionContext& context, const Cha
   }
   // A statement in the log was not stopped, and a size may differ between layouts.
   if (!context.inputs.may_reject_statement() ||
-      estimate_table_size(context, request.table).byte_count < options->min_table_bytes)
+      estimate_table_size(context, measured_table.empty() ? request.table : measured_table).byte_count <
+          options->min_table_bytes)
     return std::nullopt;
-  throw NondeterministicError{make_change_needed_error({request, may_have_written(context, request.table)})};
+  const bool has_written =
+      may_have_written(context, request.table) || may_have_written(context, request.referenced_table);
+  throw NondeterministicError{make_change_needed_error({request, has_written})};
 }
 
 bool may_have_written(const TransactionContext& context, const std::string& table) {
@@ -53,8 +57,7 @@ bool may_have_written(const TransactionContext& context, const std::string& tabl
 
 void undo_table_changes(TransactionContext& context, const std::string& table, const std::string& column) {
   undo_changes_if(context, [&](const SteppedChange& change) {
-    return equals_ignoring_case(change.request.table, table) &&
-           (column.empty() || has_name(change.dependencies, column));
+    return change.request.follows_table(table) && (column.empty() || has_name(change.dependencies, column));
   });
 }
 

@@ -12,7 +12,9 @@ namespace quorate::sql {
 // - Returns nullopt if the caller must do the work itself, as for a small table.
 // - Otherwise it stops the statement, which runs again once the change is ready. The change runs on the
 //   committed table, and `request` must then be the same.
-std::optional<SteppedChange> claim_change(TransactionContext& context, const ChangeRequest& request);
+// `measured_table` has the rows, if the statement has moved them.
+std::optional<SteppedChange> claim_change(TransactionContext& context, const ChangeRequest& request,
+                                          const std::string& measured_table = "");
 
 // Whether an earlier statement of the transaction may have written rows of `table`. It holds alike on all
 // nodes for a statement that has ChangeOptions.

@@ -1,7 +1,8 @@
 #include "sql/long_changes/change_handler.h"
 
-#include "base/sqlstate.h"
 #include "sql/long_changes/index_build.h"
+#include "sql/long_changes/row_validation.h"
+#include "sql/long_changes/shadow_table.h"
 
 namespace quorate::sql {
 
@@ -9,9 +10,12 @@ const ChangeHandler& get_change_handler(ChangeKind kind) {
   switch (kind) {
     case ChangeKind::kIndex:
       return get_index_build_handler();
-    default:
-      throw SqlException(sqlstate::kFeatureNotSupported, "this kind of schema change cannot run in steps");
+    case ChangeKind::kConstraint:
+      return get_row_validation_handler();
+    case ChangeKind::kColumn:
+      return get_shadow_table_handler();
   }
+  throw DecodeError("unknown kind of schema change");
 }
 
 }  // namespace quorate::sql

@@ -1,6 +1,5 @@
 #include "sql/long_changes/change_steps.h"
 
-#include "dialect/syntax/ascii.h"
 #include "sql/long_changes/change_handler.h"
 #include "sql/long_changes/change_store.h"
 
@@ -23,7 +22,7 @@ void check_table_is_not_loaded(TransactionContext& context, const BeginChange& s
   LoadLocks& locks = context.rows.get_load_locks();
   for (const LoadLocks::Load& load : locks.list_loads()) {
     for (const TableLock& lock : load.definition.locks) {
-      if (lock.mode == TableLockMode::kFork && equals_ignoring_case(lock.table, step.request.table))
+      if (lock.mode == TableLockMode::kFork && step.request.follows_table(lock.table))
         locks.throw_conflict(lock.table, /*holds_load=*/!step.may_wait);
     }
   }

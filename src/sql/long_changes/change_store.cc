@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "dialect/syntax/ascii.h"
 #include "sql/long_changes/change_handler.h"
 
 namespace quorate::sql {
@@ -56,7 +55,7 @@ void undo_change(TransactionContext& context, const SteppedChange& change) {
 
 bool has_table_change(TransactionContext& context, const std::string& table) {
   return std::ranges::any_of(list_changes(context), [&](const SteppedChange& change) {
-    return !change.failure && equals_ignoring_case(change.request.table, table);
+    return !change.failure && change.request.follows_table(table);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "dialect/syntax/ascii.h"
 #include "sql/hasher.h"
 
 namespace quorate::sql {
@@ -12,6 +13,10 @@ namespace {
 constexpr const char* kChangeNeeded = "55Q01";
 
 }  // namespace
+
+bool ChangeRequest::follows_table(std::string_view name) const {
+  return equals_ignoring_case(table, name) || equals_ignoring_case(referenced_table, name);
+}
 
 int64_t ChangeRequest::compute_id() const {
   Hasher hasher;

@@ -19,9 +19,11 @@ enum class ChangeKind : uint8_t { kIndex, kConstraint, kColumn };
 struct ChangeRequest {
   ChangeKind kind{};
   std::string table;
-  std::string subject;     // The name of the index, constraint or column, for users.
-  std::string definition;  // Only the kind's ChangeHandler interprets it.
+  std::string subject;           // The name of the index, constraint or column, for users.
+  std::string definition;        // Only the kind's ChangeHandler interprets it.
+  std::string referenced_table;  // Or empty. The change also follows the writes to that table.
 
+  bool follows_table(std::string_view name) const;
   // Positive.
   int64_t compute_id() const;
 };

@@ -10,6 +10,7 @@
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/row_rules.h"
+#include "sql/schema/table_rewrite.h"
 #include "sql/schema/table_storage.h"
 #include "sqlite/sqlite_error.h"
 
@@ -34,12 +35,6 @@ std::string enclose_default(const TableColumn& column) {
   return fmt::format("({}\n)", column.default_expression);
 }
 
-void update_all_rows(TransactionContext& context, const std::string& table, const std::string& column,
-                     const std::string& value) {
-  run_unchecked_write(context, fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {} = {}",
-                                           quote_identifier(table), quote_identifier(column), value));
-}
-
 // Stores the default's value once, in the table's text.
 void assign_uniform_value(TransactionContext& context, const std::string& table, const TableColumn& column) {
   if (column.default_expression.empty()) return;
@@ -60,16 +55,17 @@ void assign_uniform_value(TransactionContext& context, const std::string& table,
     write_stored_table(context, definition);
   }
   // SQLite may round the literal of a double differently.
-  if (!is_assigned()) update_all_rows(context, table, column.name, enclose_default(column));
+  if (is_assigned()) return;
+  run_unchecked_write(context, table,
+                      fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {} = {}", quote_identifier(table),
+                                  quote_identifier(column.name), enclose_default(column)));
 }
 
-void assign_computed_values(TransactionContext& context, const std::string& table,
-                            const TableColumn& column) {
-  if (!column.is_generated) return update_all_rows(context, table, column.name, enclose_default(column));
-  if (!load_stored_table(context, table).columns.back().is_stored) return;
-  const std::string plain_column =
-      std::ranges::find(context.schema.find_table(table)->columns, false, &TableColumn::is_generated)->name;
-  update_all_rows(context, table, plain_column, quote_identifier(plain_column));
+void assign_computed_values(TransactionContext& context, const std::string& table, const TableColumn& column,
+                            TableRewrite& rewrite) {
+  StoredTable definition = load_stored_table(context, table);
+  if ((column.is_generated && !definition.columns.back().is_stored) || !has_rows(context, table)) return;
+  rewrite.replace_definition(std::move(definition), column.name);
 }
 
 void check_rows(TransactionContext& context, const SchemaObject& old_table, const TableColumn& column) {
@@ -116,11 +112,16 @@ void complete_added_column(TransactionContext& context, const SchemaObject& old_
   const std::string& table = old_table.name;
   check_new_object(context, old_table);
   const TableColumn column = context.schema.find_table(table)->columns.back();
-  (has_uniform_values(context, column) ? assign_uniform_value : assign_computed_values)(context, table,
-                                                                                        column);
+  TableRewrite rewrite(context);
+  if (has_uniform_values(context, column)) {
+    assign_uniform_value(context, table, column);
+  } else {
+    assign_computed_values(context, table, column, rewrite);
+  }
   check_rows(context, old_table, column);
   if (!added_keys.empty()) append_constraints(context, table, added_keys);
   check_foreign_keys(context, table, earlier_keys);
+  rewrite.finish();
   check_references(context, table, column);
 }
 

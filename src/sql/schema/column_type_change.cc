@@ -7,6 +7,7 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/types/conversion.h"
 #include "sql/long_changes/change_claims.h"
+#include "sql/long_changes/garbage.h"
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
@@ -15,6 +16,7 @@
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
+#include "sql/schema/table_rewrite.h"
 #include "sql/schema/table_storage.h"
 
 namespace quorate::sql {
@@ -47,8 +49,10 @@ bool is_plain_conversion(std::string_view expression, const std::string& column,
 
 class TypeChange {
  public:
-  TypeChange(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& column)
+  TypeChange(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& column,
+             TableRewrite& rewrite)
       : context_(context),
+        rewrite_(rewrite),
         table_(table),
         column_(column),
         change_(fmt::format(R"(alter type of column "{}" of table "{}")", column.name, table.name)) {}
@@ -71,7 +75,8 @@ class TypeChange {
     const bool keeps_rows = is_plain_conversion(expression, column_.name, type) &&
                             keeps_stored_values(old_type, new_type) &&
                             equals_ignoring_case(column.collation_sql, new_column.collation_sql);
-    const std::vector<SchemaObject> indexes = drop_indexes(keeps_rows);
+    const std::vector<SchemaObject> indexes = list_affected_indexes(keeps_rows);
+    if (!keeps_rows) std::ranges::for_each(indexes, [&](const SchemaObject& index) { drop_index(index); });
     const std::vector<StoredConstraint> checks = extract_checks(table);
     const bool stays_rowid =
         find_rowid_alias(table) == &column && (new_type.type == Type::kInt4 || new_type.type == Type::kInt8);
@@ -85,11 +90,11 @@ class TypeChange {
     if (keeps_rows) {
       write_stored_table(context_, table);
     } else {
-      rebuild_table(context_, table, column.name,
-                    expression.empty() ? quote_identifier(column.name) : std::string(expression));
+      rewrite_.replace_definition(
+          table, column.name, expression.empty() ? quote_identifier(column.name) : std::string(expression));
     }
     restore_checks(checks, keeps_rows);
-    restore_indexes(indexes);
+    restore_indexes(indexes, keeps_rows);
     retranslate_objects(context_, triggers, change_);
     check_keys(keeps_rows);
   }
@@ -115,32 +120,46 @@ class TypeChange {
                        "cannot alter type of a generated column, or of a column that one uses");
   }
 
-  // Leaves the indexes of plain columns if the rows stay.
-  std::vector<SchemaObject> drop_indexes(bool keeps_rows) const {
+  // Leaves out the indexes of plain columns if the rows stay.
+  std::vector<SchemaObject> list_affected_indexes(bool keeps_rows) const {
     std::vector<SchemaObject> indexes = list_column_indexes(context_, table_, column_.name);
     std::erase_if(indexes, [&](const SchemaObject& index) {
       const IndexDefinition definition = parse_index_body(get_index_body(index.sql));
       return keeps_rows && definition.predicate.empty() &&
              std::ranges::count(definition.keys, "", &IndexKey::column) == 0;
     });
-    for (const SchemaObject& index : indexes)
-      context_.connection.run_query("DROP INDEX " + quote_identifier(index.name));
     return indexes;
   }
 
-  void restore_indexes(std::span<const SchemaObject> indexes) const {
+  void drop_index(const SchemaObject& index) const {
+    detach_large_trees(context_, index.name);
+    context_.connection.run_query("DROP INDEX " + quote_identifier(index.name));
+  }
+
+  std::string translate_index(const SchemaObject& index) const {
+    const CatalogEntry entry =
+        context_.schema.get_store().find_child(table_.oid, ObjectKind::kIndex, index.name).value();
+    const TimeZoneScope time_zone(get_source_zone(entry));
+    const QualifiedName name = split_stored_name(context_.schema, table_.name);
+    return translate_generated_definition(
+               context_, fmt::format("CREATE {} INDEX {} ON {} {}",
+                                     index.sql.starts_with("CREATE UNIQUE") ? "UNIQUE" : "",
+                                     quote_identifier(split_stored_name(context_.schema, entry.name).name),
+                                     name.format_text(), get_source(entry, get_index_body(index.sql))))
+        .text;
+  }
+
+  // If the rows stay, `indexes` still exist.
+  void restore_indexes(std::span<const SchemaObject> indexes, bool keeps_rows) const {
     for (const SchemaObject& index : indexes) {
-      const CatalogEntry entry =
-          context_.schema.get_store().find_child(table_.oid, ObjectKind::kIndex, index.name).value();
-      const TimeZoneScope time_zone(get_source_zone(entry));
-      const QualifiedName name = split_stored_name(context_.schema, table_.name);
-      context_.connection.run_query(
-          translate_generated_definition(
-              context_, fmt::format("CREATE {} INDEX {} ON {} {}",
-                                    index.sql.starts_with("CREATE UNIQUE") ? "UNIQUE" : "",
-                                    quote_identifier(split_stored_name(context_.schema, entry.name).name),
-                                    name.format_text(), get_source(entry, get_index_body(index.sql))))
-              .text);
+      const std::string sql = translate_index(index);
+      if (keeps_rows) {
+        if (get_index_body(sql) == get_index_body(index.sql)) continue;
+        drop_index(index);
+        // No change in steps could build it on the committed table, which has the old type.
+        rewrite_.replace_definition(load_stored_table(context_, table_.name));
+      }
+      context_.connection.run_query(sql);
     }
   }
 
@@ -232,11 +251,14 @@ class TypeChange {
       check_foreign_keys(context_, table);
       const CatalogEntry entry =
           get_constraint_entry(context_, get_relation_entry(context_, table, {ObjectKind::kTable}), key);
-      if (!keeps_rows && !entry.has_property(property::kNotValid)) validate_constraint(context_, table, key);
+      if (!keeps_rows && !entry.has_property(property::kNotValid))
+        rewrite_.run_after_copy(
+            [&context = context_, table, key] { validate_constraint(context, table, key); });
     }
   }
 
   TransactionContext& context_;
+  TableRewrite& rewrite_;
   const CatalogEntry& table_;
   const CatalogEntry& column_;
   const std::string change_;
@@ -245,9 +267,9 @@ class TypeChange {
 }  // namespace
 
 void change_column_type(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& column,
-                        std::string_view type, std::string_view expression) {
+                        std::string_view type, std::string_view expression, TableRewrite& rewrite) {
   undo_table_changes(context, table.name, column.name);
-  TypeChange(context, table, column).run(type, expression);
+  TypeChange(context, table, column, rewrite).run(type, expression);
 }
 
 }  // namespace quorate::sql

@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "sql/long_changes/change_claims.h"
 
 namespace quorate::sql {
 
@@ -103,7 +104,8 @@ Translation translate_generated_definition(TransactionContext& context, const st
   return translation;
 }
 
-void run_unchecked_write(TransactionContext& context, const std::string& text) {
+void run_unchecked_write(TransactionContext& context, const std::string& table, const std::string& text) {
+  undo_table_changes(context, table);  // A RowTracker would miss the write.
   context.rows.clear_layouts();
   context.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_TRIGGER, false, [&] {
     context.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {

@@ -30,8 +30,8 @@ void check_relation_name_free(TransactionContext& context, const QualifiedName& 
 
 // Translates or runs a statement that the client did not write, so that its errors have no position.
 Translation translate_generated_definition(TransactionContext& context, const std::string& text);
-// `text` is in SQLite's dialect. It fires no trigger, and checks no foreign key.
-void run_unchecked_write(TransactionContext& context, const std::string& text);
+// `text` writes `table`, in SQLite's dialect. It fires no trigger, and checks no foreign key.
+void run_unchecked_write(TransactionContext& context, const std::string& table, const std::string& text);
 void remove_error_position(absl::FunctionRef<void()> action);
 
 }  // namespace quorate::sql

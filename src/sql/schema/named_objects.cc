@@ -148,12 +148,13 @@ void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCu
                                  quote_literal(new_label), format_written_type(context.schema, column.type))
                    : quote_literal(new_label);
       run_unchecked_write(
-          context, translate_generated_definition(
-                       context, fmt::format("UPDATE {} SET {} = {} WHERE {} = {}({}::{})",
-                                            split_stored_name(context.schema, table.name).format_text(), name,
-                                            value, quote_literal(old_label), is_array ? "ANY" : "", name,
-                                            is_array ? "text[]" : "text"))
-                       .text);
+          context, table.name,
+          translate_generated_definition(
+              context, fmt::format("UPDATE {} SET {} = {} WHERE {} = {}({}::{})",
+                                   split_stored_name(context.schema, table.name).format_text(), name, value,
+                                   quote_literal(old_label), is_array ? "ANY" : "", name,
+                                   is_array ? "text[]" : "text"))
+              .text);
       if (!is_array && has_label(column.default_expression))
         set_column_default(context, table, column.name, quote_literal(new_label));
     }

@@ -13,6 +13,7 @@
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
+#include "sql/schema/table_rewrite.h"
 #include "sql/schema/table_storage.h"
 
 namespace quorate::sql {
@@ -197,7 +198,9 @@ bool accept_tuning_action(TokenCursor& cursor) {
 }
 
 void run_table_action(TransactionContext& context, const CatalogEntry& table, TokenCursor& cursor,
-                      bool is_plain) {
+                      bool is_plain, TableRewrite& rewrite) {
+  // Consecutive changes of types, defaults and nullability share a rewrite.
+  if (!cursor.peek_token().is("ALTER")) rewrite.finish();
   pin_constraint_names(context, table.name);
   if (cursor.accept_token("ADD")) {
     run_add_action(context, table, cursor, is_plain);
@@ -211,7 +214,7 @@ void run_table_action(TransactionContext& context, const CatalogEntry& table, To
     change_constraint_timing(context, table, cursor);
   } else if (cursor.accept_token("ALTER")) {
     cursor.accept_token("COLUMN");
-    alter_column(context, table, cursor.read_name(), cursor);
+    alter_column(context, table, cursor.read_name(), cursor, rewrite);
   } else if (cursor.peek_token().is_any(
                  {"SET", "ENABLE", "DISABLE", "FORCE", "NO", "INHERIT", "ATTACH", "DETACH", "OF"})) {
     cursor.throw_unsupported(
@@ -296,12 +299,13 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
     return move_relation(context, relation, cursor.read_name());
   }
   check_type_changes_independent(cursor);
+  TableRewrite rewrite(context);
   const uint32_t first_action_index = cursor.get_index();
   do {
     if (accept_owner_change(context, relation, cursor) || accept_tuning_action(cursor)) continue;
     if (relation.kind == kTable) {
       run_table_action(context, relation, cursor,
-                       !if_exists && !has_only && cursor.get_index() == first_action_index);
+                       !if_exists && !has_only && cursor.get_index() == first_action_index, rewrite);
       relation = get_subject(context, keyword, name);
     } else if (keyword.is("SEQUENCE")) {
       apply_sequence_options(context, relation, cursor, /*is_new=*/false);
@@ -312,6 +316,8 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
                                fmt::format("this form of ALTER {}", to_upper(keyword.text)));
     }
   } while (cursor.accept_token(","));
+  cursor.expect_end();
+  rewrite.finish();
 }
 
 }  // namespace quorate::sql

@@ -1,7 +1,9 @@
 #include "sql/schema/row_rules.h"
 
 #include "base/sqlstate.h"
+#include "sql/long_changes/row_validation.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/table_storage.h"
 #include "sql/writes/reference_check.h"
 
 namespace quorate::sql {
@@ -61,8 +63,10 @@ bool scan_for_violation(TransactionContext& context, const RowRule& rule, bool r
               .empty();
 }
 
-bool has_violating_row(TransactionContext& context, const RowRule& rule) {
-  return scan_for_violation(context, rule, reads_only_uniform_columns(context, rule));
+void validate_rows(TransactionContext& context, const RowRule& rule, const Error& violation) {
+  const bool is_uniform = reads_only_uniform_columns(context, rule);
+  if (!is_uniform && has_rows(context, rule.table) && try_claim_validation(context, rule, violation)) return;
+  if (scan_for_violation(context, rule, is_uniform)) throw SqlException(violation);
 }
 
 }  // namespace quorate::sql

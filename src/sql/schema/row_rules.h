@@ -27,7 +27,8 @@ RowRule make_constraint_rule(SchemaCache& schema, const std::string& table,
 // Reads the first row, or else all of them.
 bool scan_for_violation(TransactionContext& context, const RowRule& rule, bool reads_only_first_row = false);
 
-// Reads as few rows as it can.
-bool has_violating_row(TransactionContext& context, const RowRule& rule);
+// Throws `violation` if a row violates `rule`. A large table is read in steps, so this may stop the
+// statement.
+void validate_rows(TransactionContext& context, const RowRule& rule, const Error& violation);
 
 }  // namespace quorate::sql

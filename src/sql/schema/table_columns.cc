@@ -191,7 +191,9 @@ void remove_column(TransactionContext& context, const CatalogEntry& table, const
               .type_sql = definition.is_strict ? "ANY" : ""};
   // SQLite would also drop a check of other columns that is written beside this one.
   write_stored_table(context, definition);
-  if (!keeps_field) remove_error_position([&] { run_sqlite_alteration(context, table.name, text); });
+  if (keeps_field) return;
+  undo_table_changes(context, table.name);  // SQLite refuses if a RowTracker's trigger reads the column.
+  remove_error_position([&] { run_sqlite_alteration(context, table.name, text); });
 }
 
 }  // namespace
@@ -280,7 +282,7 @@ void drop_column(TransactionContext& context, const CatalogEntry& table, const s
 }
 
 void alter_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
-                  TokenCursor& cursor) {
+                  TokenCursor& cursor, TableRewrite& rewrite) {
   const CatalogEntry entry = get_column_entry(context, table, column);
   if (cursor.accept_sequence({"SET", "DEFAULT"})) {
     const std::string_view source = cursor.get_text(skip_terms_until(cursor, {","}));
@@ -296,7 +298,8 @@ void alter_column(TransactionContext& context, const CatalogEntry& table, const 
     const std::string_view type = cursor.get_text(skip_terms_until(cursor, {",", "USING"}));
     if (type.empty()) cursor.throw_syntax_error();
     change_column_type(context, table, entry, type,
-                       cursor.accept_token("USING") ? cursor.get_text(skip_terms_until(cursor, {","})) : "");
+                       cursor.accept_token("USING") ? cursor.get_text(skip_terms_until(cursor, {","})) : "",
+                       rewrite);
   } else if (cursor.accept_sequence({"ADD", "GENERATED"})) {
     add_identity(context, table, entry, cursor);
   } else if (cursor.accept_sequence({"DROP", "IDENTITY"})) {
@@ -332,13 +335,12 @@ void set_column_default(TransactionContext& context, const CatalogEntry& table, 
 }
 
 void check_no_nulls(TransactionContext& context, const std::string& table, const std::string& column) {
-  if (!has_violating_row(context, make_not_null_rule(table, column))) return;
   Error error{.sqlstate = sqlstate::kNotNullViolation,
               .message = fmt::format("column {} of relation {} contains null values",
                                      quote_for_message(column), quote_for_message(table))};
   error.table = table;
   error.column = column;
-  throw SqlException(std::move(error));
+  validate_rows(context, make_not_null_rule(table, column), error);
 }
 
 }  // namespace quorate::sql

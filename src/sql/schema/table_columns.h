@@ -6,6 +6,8 @@
 
 namespace quorate::sql {
 
+class TableRewrite;
+
 // `definition` is the client's text of the column. `statement` is its ALTER TABLE if that has nothing else,
 // so that an error can have a position, and otherwise empty.
 void add_column(TransactionContext& context, const CatalogEntry& table, std::string_view definition,
@@ -16,9 +18,9 @@ void add_column(TransactionContext& context, const CatalogEntry& table, std::str
 void drop_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
                  bool cascades);
 
-// Reads and runs the action that follows "ALTER COLUMN name".
+// Reads and runs the action that follows "ALTER COLUMN name". The caller finishes `rewrite`.
 void alter_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
-                  TokenCursor& cursor);
+                  TokenCursor& cursor, TableRewrite& rewrite);
 
 // `source` is the client's expression, or empty for no default.
 void set_column_default(TransactionContext& context, const CatalogEntry& table, const std::string& column,
@@ -38,6 +40,6 @@ StoredColumn translate_column(TransactionContext& context, const std::string& ta
 void replace_default(StoredColumn& column, const CatalogEntry& entry, std::string default_sql);
 // `type` is the client's text, with any COLLATE. `expression` is that of USING, or empty.
 void change_column_type(TransactionContext& context, const CatalogEntry& table, const CatalogEntry& column,
-                        std::string_view type, std::string_view expression);
+                        std::string_view type, std::string_view expression, TableRewrite& rewrite);
 
 }  // namespace quorate::sql

@@ -58,6 +58,8 @@ void prepare_primary_key(TransactionContext& context, StoredTable& table) {
     release_rowid_alias(table);
 }
 
+}  // namespace
+
 size_t count_unique_keys(TransactionContext& context, const std::string& table,
                          std::span<const std::string> columns) {
   size_t key_count = std::ranges::count_if(
@@ -68,8 +70,6 @@ size_t count_unique_keys(TransactionContext& context, const std::string& table,
   }
   return key_count;
 }
-
-}  // namespace
 
 StoredConstraint translate_constraint(TransactionContext& context, const StoredTable& table,
                                       std::string_view text) {
@@ -134,14 +134,13 @@ void validate_constraint(TransactionContext& context, const std::string& table,
     return;
   }
   const bool is_check = constraint.kind == ConstraintKind::kCheck;
-  if (!has_violating_row(context, make_constraint_rule(context.schema, table, constraint))) return;
   Error error{.sqlstate = is_check ? sqlstate::kCheckViolation : sqlstate::kForeignKeyViolation,
               .message = fmt::format("{} constraint {} of relation {} is violated by some row",
                                      is_check ? "check" : "foreign key", quote_for_message(constraint.name),
                                      quote_for_message(table))};
   error.table = split_stored_name(context.schema, table).name;
   error.constraint = constraint.name;
-  throw SqlException(std::move(error));
+  validate_rows(context, make_constraint_rule(context.schema, table, constraint), error);
 }
 
 StoredConstraint* find_constraint(StoredTable& table, const std::string& name) {

@@ -17,6 +17,10 @@ StoredConstraint translate_constraint(TransactionContext& context, const StoredT
 void validate_constraint(TransactionContext& context, const std::string& table,
                          const StoredConstraint& constraint);
 
+// The keys and unique indexes of `table` on exactly `columns`, in any order.
+size_t count_unique_keys(TransactionContext& context, const std::string& table,
+                         std::span<const std::string> columns);
+
 // Prefers the exact name. Throws 42704.
 StoredConstraint& get_constraint(StoredTable& table, const std::string& name);
 StoredConstraint* find_constraint(StoredTable& table, const std::string& name);

@@ -1,21 +1,17 @@
 #include "sql/schema/table_storage.h"
 
-#include <fmt/ranges.h>
-
 #include "base/sqlstate.h"
 #include "dialect/catalog/stored_columns.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
-#include "sql/long_changes/change_claims.h"
+#include "sql/long_changes/garbage.h"
 #include "sql/schema/constraint_change.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/stored_definition.h"
+#include "sql/schema/table_rewrite.h"
 
 namespace quorate::sql {
 namespace {
-
-// The name of a table while its rows are copied.
-constexpr const char* kReplacedTable = "quorate_replaced_table";
 
 // What decides the key under which the rows are stored.
 std::string describe_row_key(StoredTable table) {
@@ -41,26 +37,6 @@ void generate_free_names(TransactionContext& context, StoredTable& table, const 
   name_constraints(table, name.name, [&](const std::string& key) {
     return is_relation_name_taken(context.schema, name.get_sibling_name(key));
   });
-}
-
-void copy_rows(TransactionContext& context, const StoredTable& table, const std::string& changed_column,
-               const std::string& expression) {
-  std::vector<std::string> names;
-  std::vector<std::string> values;
-  for (const StoredColumn& column : table.columns) {
-    if (!column.generated_sql.empty()) continue;
-    names.push_back(column.name);
-    values.push_back(column.name == changed_column ? expression : quote_identifier(column.name));
-  }
-  // A conflict clause of the table could drop a row.
-  run_unchecked_write(
-      context,
-      translate_generated_definition(
-          context,
-          fmt::format("INSERT OR ABORT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {}\nFROM {} AS {}",
-                      quote_identifier(table.name), quote_identifiers(names), fmt::join(values, "\n, "),
-                      kReplacedTable, quote_identifier(split_stored_name(context.schema, table.name).name)))
-          .text);
 }
 
 }  // namespace
@@ -124,51 +100,18 @@ void release_rowid_alias(StoredTable& table) {
 
 void write_stored_table(TransactionContext& context, const StoredTable& table) {
   const SchemaObject object = load_table_object(context, table.name);
-  if (describe_row_key(parse_stored_table(object.sql)) != describe_row_key(table))
-    return rebuild_table(context, table);
+  if (describe_row_key(parse_stored_table(object.sql)) != describe_row_key(table)) {
+    TableRewrite rewrite(context);
+    rewrite.replace_definition(table);
+    return rewrite.finish();
+  }
   replace_constraints(context, object.name, format_stored_table(table));
   context.rows.clear_layouts();
 }
 
-void rebuild_table(TransactionContext& context, StoredTable table, const std::string& column,
-                   const std::string& expression) {
-  Connection& connection = context.connection;
-  const std::string name = load_table_object(context, table.name).name;
-  undo_table_changes(context, name);
-  std::vector<SchemaObject> attachments = context.schema.list_table_objects(name);
-  std::erase_if(attachments,
-                [](const SchemaObject& object) { return object.type == "table" || object.sql.empty(); });
-  for (const SchemaObject& object : attachments)
-    connection.run_query(fmt::format("DROP {} {}", object.type, quote_identifier(object.name)));
-  const Row position =
-      connection.run_query("SELECT rowid FROM sqlite_schema WHERE type = 'table' AND name = ?1", {name})
-          .at(0);
-  table.remove_dropped_columns();
-  for (StoredColumn& definition : table.columns) definition.missing_sql.clear();
-
-  // With these options, the references of other objects keep the table's name.
-  connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {
-    connection.run_with_option(SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, true, [&] {
-      connection.run_query(
-          fmt::format("ALTER TABLE {} RENAME TO {}", quote_identifier(name), kReplacedTable));
-    });
-    connection.run_query(format_stored_table(table));
-    context.schema.clear();
-    copy_rows(context, table, column, expression);
-    if (context.schema.find_table("sqlite_sequence") != nullptr) {
-      connection.run_query("DELETE FROM sqlite_sequence WHERE name = ?1", {name});
-      connection.run_query("UPDATE sqlite_sequence SET name = ?1 WHERE name = ?2", {name, kReplacedTable});
-    }
-    connection.run_query(fmt::format("DROP TABLE {}", kReplacedTable));
-  });
-  // The position of a table orders the actions of its foreign keys.
-  edit_schema(context, [&] {
-    connection.run_query("UPDATE sqlite_schema SET rowid = ?1 WHERE type = 'table' AND name = ?2",
-                         {position[0], name});
-  });
-  for (const SchemaObject& object : attachments) connection.run_query(object.sql);
-  context.schema.clear();
-  context.rows.clear_layouts();
+void drop_hidden_table(TransactionContext& context, const std::string& name) {
+  detach_large_trees(context, name);
+  context.connection.run_query("DROP TABLE " + name);
 }
 
 }  // namespace quorate::sql

@@ -27,9 +27,7 @@ void release_rowid_alias(StoredTable& table);
 // builds the indexes of new keys. It checks no other constraint.
 void write_stored_table(TransactionContext& context, const StoredTable& table);
 
-// Copies the rows into a table of the new definition, which keeps the indexes and triggers. `column` gets the
-// value of the client's `expression`, unless it is empty. It does not check foreign keys.
-void rebuild_table(TransactionContext& context, StoredTable table, const std::string& column = "",
-                   const std::string& expression = "");
+// Drops one of Quorate's own tables, in constant time.
+void drop_hidden_table(TransactionContext& context, const std::string& name);
 
 }  // namespace quorate::sql

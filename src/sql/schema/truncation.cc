@@ -36,7 +36,7 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
   }
   for (const CatalogEntry& table : tables) {
     detach_large_trees(context, table.name);
-    run_unchecked_write(context, "DELETE FROM " + quote_identifier(table.name));
+    run_unchecked_write(context, table.name, "DELETE FROM " + quote_identifier(table.name));
     if (!restarts) continue;
     for (const CatalogEntry& sequence :
          context.schema.get_store().list_children(table.oid, ObjectKind::kSequence))

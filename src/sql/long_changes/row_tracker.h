@@ -1,0 +1,47 @@
+#pragma once
+
+#include "sql/long_changes/key_scan.h"
+
+namespace quorate::sql {
+
+// A hidden table of row keys, and the hidden triggers that fill it during a stepped change. They refuse no
+// write, so a change that fails or is cancelled has had no effect. Call the methods that change the schema
+// inside Connection::run_as_ddl.
+class RowTracker {
+ public:
+  // `key` is from find_row_key.
+  RowTracker(Connection& connection, int64_t change_id, std::span<const std::string> key);
+
+  void create_table();
+  // `event` is such as "UPDATE OF a". `body` is statements that each end in a semicolon.
+  void add_trigger(const std::string& table, std::string_view event, std::string_view body);
+  // Drops whatever exists of the table and the triggers.
+  static void drop_objects(TransactionContext& context, int64_t change_id);
+
+  // A statement for a trigger's body. It records the key of each row that `query` returns.
+  std::string format_insert(std::string_view query) const;
+  // A query of the recorded keys, to which a condition on get_columns may be appended.
+  std::string format_query() const { return "SELECT * FROM " + name_ + " WHERE "; }
+
+  const std::string& get_table() const { return name_; }
+  std::span<const std::string> get_columns() const { return columns_; }
+
+ private:
+  Connection& connection_;
+  const std::string name_;
+  std::vector<std::string> columns_;
+  int trigger_count_ = 0;
+};
+
+// Changes if `table`, its row key or one of `columns` is dropped, renamed or replaced.
+std::string describe_tracked_columns(TransactionContext& context, const std::string& table,
+                                     std::span<const std::string> columns);
+
+// For ChangeHandler::describe_dependencies. It names no column, so undo_table_changes for one column spares
+// it.
+std::string hash_description(std::string_view description);
+
+// Throws unless the committed definitions are those that the change's statement saw.
+void check_same_description(std::string_view committed, std::string_view requested);
+
+}  // namespace quorate::sql
