@@ -87,8 +87,8 @@ def test_only_the_statements_that_need_every_row_take_steps(cluster, node):
     assert node.query("SELECT count(*) FROM items WHERE owner_id + 1 = 1") == [(ROW_COUNT // 100,)]
     node.query("DROP INDEX by_next_owner, large_items")  # check_files lacks their functions.
     assert describe_items(node) == [("numeric(9,1)",), ("items_other_id_fkey",), ("owner",)]
-    assert cluster.query_replicas("SELECT count(DISTINCT created_at), count(DISTINCT token), max(amount)::text "
-                                  "FROM items") == [(1, ROW_COUNT, f"{ROW_COUNT}.0")]
+    assert cluster.query_replicas("SELECT count(DISTINCT created_at), count(DISTINCT token), "
+                                  "max(amount)::text FROM items") == [(1, ROW_COUNT, f"{ROW_COUNT}.0")]
 
 
 @pytest.mark.parametrize("phase", SLOW_STATEMENTS)

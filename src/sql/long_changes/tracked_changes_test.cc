@@ -239,6 +239,14 @@ TEST_P(TrackedChangeTest, AddColumnWithVolatileDefault) {
   EXPECT_EQ(comparison.run_on_both("SELECT count(DISTINCT token) = count(*) FROM items"), "1");
 }
 
+TEST(TrackedKeyChangeTest, RowsKeepTheirRowidsWhenTheKeyStopsBeingTheRowid) {
+  for (const char* action : {"ALTER id TYPE NUMERIC(9, 1)", "DROP CONSTRAINT items_pkey"}) {
+    Comparison comparison(1, "PRIMARY KEY (id)", "", /*has_violations=*/false);
+    EXPECT_EQ(comparison.alter_table(fmt::format("ALTER TABLE items {}", action)), "ALTER TABLE");
+    EXPECT_EQ(comparison.change_count, 1);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(RowKeys, TrackedChangeTest,
                          testing::Values(std::pair("PRIMARY KEY (id)", ""),
                                          std::pair("PRIMARY KEY (part, id)", ""),
