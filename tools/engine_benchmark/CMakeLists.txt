@@ -1,3 +1,5 @@
-add_executable(engine_benchmark EXCLUDE_FROM_ALL main.cc)
-target_link_libraries(engine_benchmark PRIVATE jemalloc quorate_bench quorate_execution)
-set_target_properties(engine_benchmark PROPERTIES OPTIMIZES_AT_LINK_TIME ON)
+add_library(engine_benchmark_objects OBJECT main.cc workload.cc)
+target_link_libraries(engine_benchmark_objects PUBLIC jemalloc quorate_bench quorate_execution)
+
+add_executable(engine_benchmark EXCLUDE_FROM_ALL)
+target_link_libraries(engine_benchmark PRIVATE engine_benchmark_objects $<TARGET_NAME_IF_EXISTS:profile_guided_objects>)
