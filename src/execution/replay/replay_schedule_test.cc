@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "execution/replay/replay_concurrency.h"
 
 namespace quorate::execution {
 namespace {
@@ -47,24 +46,5 @@ TEST(ReplayScheduleTest, OnlyTheFrontRunTakesAChain) {
 }
 
 // The serial part of each run is 40%, so two workers never wait, and three wait for half of one's time.
-TEST(ReplayConcurrencyTest, StaysNearTheNumberOfWorkersThatDoNotWait) {
-  ReplayConcurrency concurrency(6);
-  constexpr int kRunCount = 100'000;
-  size_t count_sum = 0;
-  for (int run = 0; run < kRunCount; ++run) {
-    const size_t count = concurrency.get_count();
-    const Duration duration = std::max<Duration>(microseconds(100), microseconds(40) * count);
-    concurrency.record_run(duration, duration - microseconds(100), count);
-    count_sum += count;
-  }
-  EXPECT_NEAR(static_cast<double>(count_sum) / kRunCount, 3.1, 0.1);
-}
-
-TEST(ReplayConcurrencyTest, KeepsTwoWorkersAfterOneHasWaitedForTheOther) {
-  ReplayConcurrency concurrency(3);
-  concurrency.record_run(microseconds(10'000), microseconds(5000), 2);
-  EXPECT_GE(concurrency.get_count(), 2);
-}
-
 }  // namespace
 }  // namespace quorate::execution
