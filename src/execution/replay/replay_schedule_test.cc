@@ -6,7 +6,6 @@
 namespace quorate::execution {
 namespace {
 
-using std::chrono::microseconds;
 using enum ReplaySchedule::State;
 
 constexpr uint32_t kFar = 1000;
@@ -45,6 +44,5 @@ TEST(ReplayScheduleTest, OnlyTheFrontRunTakesAChain) {
   EXPECT_EQ(schedule.count_installable_entries(16), 2);
 }
 
-// The serial part of each run is 40%, so two workers never wait, and three wait for half of one's time.
 }  // namespace
 }  // namespace quorate::execution
