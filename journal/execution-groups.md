@@ -83,10 +83,34 @@ These were not timed alone. The figure is what their functions took in a profile
 On six workers it replayed 96,000 a second at 29 µs, and six nodes stopped at 66,000 with their followers behind. The further workers ran ahead, the more entries had an uninstalled dependency, until half of them
 were executed serially; scanning the window for startable ones took another 7,500 instructions an entry. Now a worker holds one run, short entries start at most 64 ahead, and the pool shrinks when its workers wait.
 
+## Replay without the wait, again
+
+The second attempt works, and replaced the wait. A worker that finishes a run ahead of the front leaves it to the worker that is there, and claims another. Three things differ from the first attempt:
+the installing worker prefetches all that the run's attempts will touch, short entries start at most 48 ahead, and a run's skipped entries get a second try at its end.
+The limiter that shrank the pool when its workers waited is deleted, since the window now bounds them.
+
+`engine_benchmark` replayed one log of 700,000 commands, with the variants side by side on CPUs that rotated. The figures are means: thousands a second, and µs a command.
+
+| workers; runs | with the wait | without |
+| --- | --- | --- |
+| 2; 6 | 115; 16.0 | 122; 15.2 |
+| 3; 4, with a profile | 159; 15.7 | 186; 14.8 |
+| 6; 2, with a profile, one variant at a time | 166; 16.2 | 225; 17.8 with a window of 64, and 224; 17.4 with 40 |
+
+In those runs a worker still waited if nothing else could start. Without that too, the rates were equal within 6%, and `--append` took 18.4 µs instead of 19.7. The three differences were not timed one by one.
+
+## Searches that are not repeated
+
+A descent has already searched each interior page for the command's key. It now records the index with the page's content ID (`sql/direct/search_hint.h`), and the cursor takes that if it finds the same contents.
+My first design checked a guess against its two neighbors instead. On a page whose keys are out of order that can give another position than a binary search, and a write must not depend on whether a node had a hint.
+So a step is recorded only if the cursor's search would make exactly the same comparisons.
+
+With both programs on one CPU, as in [profile-guided-optimization.md](profile-guided-optimization.md), and together with a faster parser for integers in text, a command takes 2.6% less on the master and 3.5% on a follower; with `--append`, 2.6% and 2.9%. All 24 pairs agreed.
+
 ## What stands in the way
 
 - **The first seconds.** The benchmark starts with nearly empty tables. After two seconds all accounts lie in about 70 leaves, so 23% of the master's commands conflict on two or three workers, and nearly all do in the first
-  half second. Until the tables have grown, the rate is that of one worker. Groups that see their own writes, with commands routed by their predicted leaves, would remove this. Groups that shrink as conflicts rise were not tried.
+  half second. Until the tables have grown, the rate is that of one worker. Groups that see their own writes, with commands routed by their predicted leaves, would remove this. Sequencing after every one, two or four commands made no difference that two runs each could resolve.
 - **`append`** stays on one worker, so its limit is that worker's 12 to 27 µs, by host.
 - **The profile is flat again.** A follower's command is about 45,000 instructions: hashing pages 5,300, zstd 4,500, the searches 4,500 and their descents 4,800, copies 4,000, balancing 3,600, and the rest under 2,500 each.
   With a busy sibling thread or on Zen 3, every part takes twice as long.
@@ -94,7 +118,7 @@ were executed serially; scanning the window for startable ones took another 7,50
 
 | not built | bound on the gain |
 | --- | --- |
-| reuse a page's own collected version as the next one, and copy and hash only the changed cache lines | 15 to 20%, and most of the memory traffic |
-| prefetch the key of `enqueue_unique`; skip RocksDB for absent keys | 0.4 and 0.3 µs on the master |
-| pass the descents' results to the searches | 0.2 µs |
-| profile-guided optimization, since the hot code exceeds the first-level cache | unknown |
+| reuse a page's own collected version as the next one, and copy and hash only the changed cache lines | 15 to 20% if no page were copied. A page has three to five uncommitted versions, and a leaf of receipts splits every dozen rows, so I estimate 6% |
+| prefetch the key of `enqueue_unique`; skip RocksDB for absent keys | 0.5 and 0.3 µs on the master |
+| prefetch the siblings of a leaf that is about to split | 0.2 µs |
+| two workers take turns on a chain such as `append`, and one descends while the other executes | 10%, for a CPU that mostly spins |

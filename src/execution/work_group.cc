@@ -53,6 +53,7 @@ WorkGroup::WorkGroup(Replica& replica, const EncodedWorks& encoded_works)
     : replica_(replica), state_(State::get_local()) {
   QUORATE_CHECK(!state_.is_in_use && encoded_works.size() <= kMaxSize);
   state_.works = {};
+  state_.descents.clear();
   state_.accesses.clear();
   state_.last_statement = nullptr;
   // Another core has written them.
@@ -83,6 +84,7 @@ WorkGroup::WorkGroup(Replica& replica, const EncodedWorks& encoded_works)
 }
 
 WorkGroup::~WorkGroup() {
+  state_.descents.clear();
   state_.is_in_use = false;
 }
 
@@ -147,6 +149,7 @@ const Work* WorkGroup::start_work(size_t position) {
   queue_leaves_through(position);
   queue.prefetch_all();
   queue_leaves_through(position + 1);
+  state_.descents.select_hints(position);
   return state_.works[position];
 }
 

@@ -32,6 +32,17 @@ bool is_in_range(int64_t integer, Type type) {
 }  // namespace
 
 std::optional<int64_t> parse_shortest_integer(std::string_view text) {
+  // Most have too few digits to overflow, and no sign.
+  if (text.size() - 1 < std::numeric_limits<int64_t>::digits10 && text[0] > '0') {
+    uint64_t magnitude = 0;
+    bool has_only_digits = true;
+    for (const char character : text) {
+      const auto digit = static_cast<uint8_t>(character - '0');
+      has_only_digits &= digit < 10;
+      magnitude = magnitude * 10 + digit;
+    }
+    return has_only_digits ? std::optional<int64_t>(magnitude) : std::nullopt;
+  }
   int64_t integer = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
   if (error != std::errc() || end != text.end() || (text[text[0] == '-' ? 1 : 0] == '0' && text.size() > 1))

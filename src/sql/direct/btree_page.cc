@@ -140,9 +140,12 @@ bool starts_with_integer(std::span<const Datum> fields, const KeyOrder& order) {
   return static_cast<int64_t>(read_varint(cell));
 }
 
-[[gnu::always_inline]] inline bool is_middle_cell_below_key(const GroupedSearch& search) {
-  if (search.order->is_table())
-    return read_rowid(search.middle_cell, is_leaf(search.page)) < search.fields[0].integer;
+[[gnu::always_inline]] inline bool is_middle_cell_below_key(GroupedSearch& search) {
+  if (search.order->is_table()) {
+    const int64_t rowid = read_rowid(search.middle_cell, is_leaf(search.page));
+    search.has_tie |= rowid == search.fields[0].integer;
+    return rowid < search.fields[0].integer;
+  }
   const uint8_t* const body = search.middle_cell + (is_leaf(search.page) ? 0 : kPageNumberBytes);
   int result = starts_with_integer(search.fields, *search.order)
                    ? compare_first_integer(search.page, body, search.fields[0].integer)
@@ -152,6 +155,7 @@ bool starts_with_integer(std::span<const Datum> fields, const KeyOrder& order) {
   result = compare_body(search.page, body,
                         {search.fields.first(std::min(search.fields.size(), search.order->fields.size())),
                          *search.order, compare_with_overflow});
+  search.has_tie |= result == 0;
   return (result == 0 ? search.tie_order : result) < 0;
 }
 

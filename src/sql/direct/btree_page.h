@@ -104,6 +104,7 @@ struct GroupedSearch {
   // `begin` becomes SearchResult::index, which may be wrong beside a key with an overflow page.
   uint32_t begin = 0;
   uint32_t end = 0;
+  bool has_tie = false;  // A compared cell starts with `fields`, or has an overflow page and may do so.
   const uint8_t* middle_cell = nullptr;
 };
 // Advances the searches in turn, so that their cache misses overlap.

@@ -14,14 +14,15 @@ struct BtreePath {
     PageNumber number = 0;
     uint16_t index = 0;  // Of a cell. Above the last level, that of a child.
     bool is_written = false;
+    storage::ContentId content_id = 0;  // When it was viewed. See StatementPages::View.
   };
 
   // Views and checks a page of the tree, other than the root unless `is_root`.
   Level view_level(PageNumber number, bool is_root) const {
     if (number <= storage::kHeaderPage) fall_back("malformed page");
-    const auto [page, is_written] = pages->view_page(number);
+    const auto [page, is_written, content_id] = pages->view_page(number);
     check_page(page, is_table, is_root);
-    return {page, number, 0, is_written};
+    return {page, number, 0, is_written, content_id};
   }
 
   uint8_t* edit_level(Level& level) const {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "sql/direct/search_hint.h"
 #include "sql/direct/seek_template.h"
 #include "storage/pages/page_store.h"
 
@@ -18,32 +19,33 @@ class DescentGroup {
     const void* contents = nullptr;  // Only for a prefetch: the version may have been freed.
   };
 
-  // `seek` and `parameters` must stay valid until descend_trees returns.
+  // `seek` and `parameters` must stay valid until clear. Tags must not decrease.
   void add_seek(const SeekTemplate& seek, std::span<const Value> parameters, uint32_t tag);
-  // Runs and forgets the added searches, and calls `on_level` with the pages of each level. Returns the
+  // Runs the added searches, and calls `on_level` with the pages of each level. Returns the
   // leaves that will be copied or scanned, of which it has loaded only the header, ordered by tag. They stay
-  // valid until the next call.
+  // valid until clear.
   std::span<const WholeLeaf> descend_trees(storage::PageStore& store,
                                            absl::FunctionRef<void(std::span<const PageNumber>)> on_level);
+  // Makes the results of the searches with `tag` the calling thread's SearchHints, until clear.
+  void select_hints(uint32_t tag) const;
+  // Forgets all searches.
+  void clear();
 
  private:
-  static constexpr size_t kMaxFieldCount = 4;
-
   struct Descent {
     const SeekTemplate* seek = nullptr;
     uint32_t tag = 0;
-    uint32_t field_count = 0;
-    std::array<Datum, kMaxFieldCount> fields;
   };
 
   // Replaces `numbers_` by the pages of the next level.
-  void search_level(storage::PageStore& store);
+  void search_level(storage::PageStore& store, int depth);
 
   std::vector<Descent> descents_;
+  std::vector<SearchHint> hints_;                   // For each descent.
   std::vector<std::vector<Value>> converted_keys_;  // They back some of the fields.
   std::vector<WholeLeaf> whole_leaves_;
   // These have an element for each descent that has not ended.
-  std::vector<const Descent*> active_;
+  std::vector<uint32_t> active_indexes_;  // In `descents_`.
   std::vector<PageNumber> numbers_;
   std::vector<const storage::PageBytes*> pages_;
   std::vector<GroupedSearch> searches_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "sql/direct/descent_group.h"
 #include "sql/statement_seeks.h"
 #include "testing/test_database.h"
@@ -115,6 +117,54 @@ TEST(DescentGroupTest, FindsTheLeavesThatFrequentStatementsWrite) {
         EXPECT_THAT(read_set, testing::Contains(level.at(index)));
     }
   }
+}
+
+// The keys repeat, share prefixes, and lie in interior pages. Earlier statements of a group change the pages
+// of later ones.
+TEST(DescentGroupTest, HintsChangeNoResultAndNoPage) {
+  constexpr uint32_t kGroupSize = 16;
+  std::array<TestDatabase, 2> databases;
+  for (TestDatabase& database : databases) {
+    database.run_all({"CREATE TABLE t (id INTEGER PRIMARY KEY, a BIGINT, b TEXT, note TEXT)",
+                      "CREATE INDEX ascending ON t (a, b)", "CREATE INDEX descending ON t (a DESC, note)",
+                      "CREATE TABLE u (a BIGINT, b TEXT, note TEXT, PRIMARY KEY (a, b)) WITHOUT ROWID"});
+  }
+  constexpr std::array kTexts = {
+      "INSERT INTO t VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET b = excluded.b",
+      "INSERT INTO u VALUES ($2, $3, $4) ON CONFLICT (a, b) DO UPDATE SET note = $1::text",
+      "SELECT count(*), max(id) FROM t WHERE a = $2 AND b >= $3 AND id <> $1 AND note <> $4",
+      "DELETE FROM u WHERE a = $2 AND b = $3 AND $1 % 2 = 0 AND note <> $4"};
+  std::mt19937 random(1);
+  size_t recorded_step_count = 0;
+  DescentGroup group;
+  for (int group_index = 0; group_index < 400; ++group_index) {
+    std::vector<Statement> statements;
+    while (statements.size() < kGroupSize) {
+      statements.push_back({kTexts.at(random() % kTexts.size()),
+                            {Type::kInt8, Type::kInt8, Type::kText, Type::kText},
+                            {int64_t(random() % 3000), int64_t(random() % 60),
+                             fmt::format("{:x>80}", random() % 40), std::string(random() % 1200, 'n')}});
+    }
+    std::vector<std::shared_ptr<const StatementAccesses>> accesses;
+    for (uint32_t tag = 0; tag < kGroupSize; ++tag) {
+      if (accesses.emplace_back(databases[0].executor->find_accesses(statements[tag])) == nullptr) continue;
+      for (const SeekTemplate& seek : accesses.back()->seeks)
+        group.add_seek(seek, statements[tag].parameters, tag);
+    }
+    group.descend_trees(databases[0].store, [](auto) {});
+    for (uint32_t tag = 0; tag < kGroupSize; ++tag) {
+      group.select_hints(tag);
+      for (const SearchHint& hint : SearchHint::get_local())
+        recorded_step_count += hint.steps[0].content_id != 0;
+      const CommandResult hinted_result = databases[0].execute({"admin", {statements[tag]}}).result;
+      SearchHint::get_local() = {};
+      ASSERT_FALSE(hinted_result.error) << hinted_result.error->message;
+      ASSERT_EQ(encode(hinted_result), encode(databases[1].execute({"admin", {statements[tag]}}).result));
+      ASSERT_EQ(databases[0].last_page_hash, databases[1].last_page_hash);
+    }
+    group.clear();
+  }
+  EXPECT_GT(recorded_step_count, 3000);
 }
 
 }  // namespace

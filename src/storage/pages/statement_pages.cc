@@ -39,7 +39,7 @@ StatementPages::View StatementPages::view_page(PageNumber number) {
   if (version == nullptr) [[unlikely]]
     return {get_bytes(load_page(number))};
   guarded_versions_.push_back(version);
-  return {get_bytes(*get_annotated_page(version))};
+  return {get_bytes(*get_annotated_page(version)), false, version->content_id};
 }
 
 const PageBytes& StatementPages::load_page(PageNumber number) {

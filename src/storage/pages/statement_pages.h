@@ -11,7 +11,8 @@ class StatementPages {
  public:
   struct View {
     const uint8_t* contents = nullptr;
-    bool is_written = false;  // Otherwise the contents never change.
+    bool is_written = false;   // Otherwise the contents never change.
+    ContentId content_id = 0;  // 0 unless the contents are a cached version.
   };
 
   explicit StatementPages(PageTransaction& transaction)
