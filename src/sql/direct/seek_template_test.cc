@@ -135,6 +135,7 @@ TEST(DescentGroupTest, HintsChangeNoResultAndNoPage) {
       "SELECT count(*), max(id) FROM t WHERE a = $2 AND b >= $3 AND id <> $1 AND note <> $4",
       "DELETE FROM u WHERE a = $2 AND b = $3 AND $1 % 2 = 0 AND note <> $4"};
   std::mt19937 random(1);
+  const auto draw_below = [&](int64_t end) { return static_cast<int64_t>(random() % end); };
   size_t recorded_step_count = 0;
   DescentGroup group;
   for (int group_index = 0; group_index < 400; ++group_index) {
@@ -142,8 +143,8 @@ TEST(DescentGroupTest, HintsChangeNoResultAndNoPage) {
     while (statements.size() < kGroupSize) {
       statements.push_back({kTexts.at(random() % kTexts.size()),
                             {Type::kInt8, Type::kInt8, Type::kText, Type::kText},
-                            {int64_t(random() % 3000), int64_t(random() % 60),
-                             fmt::format("{:x>80}", random() % 40), std::string(random() % 1200, 'n')}});
+                            {draw_below(3000), draw_below(60),
+                             fmt::format("{:x>80}", draw_below(40)), std::string(draw_below(1200), 'n')}});
     }
     std::vector<std::shared_ptr<const StatementAccesses>> accesses;
     for (uint32_t tag = 0; tag < kGroupSize; ++tag) {
