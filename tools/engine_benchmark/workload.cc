@@ -61,9 +61,10 @@ Statement make_call(const std::string& text, const Arguments& arguments) {
 
 Statement make_order_insert(const Arguments& arguments) {
   const Receipt& receipt = arguments.receipt;
-  return {"INSERT INTO orders (customer_id, category, amount_cents, note) VALUES ($1, $2, $3, $4) RETURNING id",
-          {Type::kInt8, Type::kText, Type::kInt8},
-          {arguments.get_customer_id(), receipt.category, receipt.amount_cents, receipt.note}};
+  return {
+      "INSERT INTO orders (customer_id, category, amount_cents, note) VALUES ($1, $2, $3, $4) RETURNING id",
+      {Type::kInt8, Type::kText, Type::kInt8},
+      {arguments.get_customer_id(), receipt.category, receipt.amount_cents, receipt.note}};
 }
 
 Statement make_customer_update(const Arguments& arguments) {
@@ -87,7 +88,8 @@ std::vector<Statement> make_mixed_statements(const Arguments& arguments) {
       "WHERE o.customer_id = $1 ORDER BY o.id DESC LIMIT 20",
       "SELECT category, count(*), sum(amount_cents), max(created_at) FROM orders "
       "WHERE customer_id BETWEEN $1 AND $1 + 20 AND note IS NOT NULL GROUP BY category ORDER BY 2",
-      "SELECT count(*) FROM customers c WHERE id >= $1 AND id < $1 + 30 AND (balance > 0 OR name <> 'customer') "
+      "SELECT count(*) FROM customers c WHERE id >= $1 AND id < $1 + 30 AND (balance > 0 OR name <> "
+      "'customer') "
       "AND NOT EXISTS (SELECT 1 FROM events e WHERE e.customer_id = c.id)",
       "UPDATE events SET price = price + 1, is_open = NOT is_open WHERE id IN "
       "(SELECT id FROM events WHERE customer_id = $1 ORDER BY created_at DESC LIMIT 2)",
