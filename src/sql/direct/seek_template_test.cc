@@ -143,8 +143,8 @@ TEST(DescentGroupTest, HintsChangeNoResultAndNoPage) {
     while (statements.size() < kGroupSize) {
       statements.push_back({kTexts.at(random() % kTexts.size()),
                             {Type::kInt8, Type::kInt8, Type::kText, Type::kText},
-                            {draw_below(3000), draw_below(60),
-                             fmt::format("{:x>80}", draw_below(40)), std::string(draw_below(1200), 'n')}});
+                            {draw_below(3000), draw_below(60), fmt::format("{:x>80}", draw_below(40)),
+                             std::string(draw_below(1200), 'n')}});
     }
     std::vector<std::shared_ptr<const StatementAccesses>> accesses;
     for (uint32_t tag = 0; tag < kGroupSize; ++tag) {
