@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/types.h"
+#include "dialect/drawn_values.h"
 #include "dialect/types/value.h"
 
 namespace quorate {
@@ -73,6 +74,7 @@ inline constexpr const char* kTemporarySchemaSetting = "quorate.temporary_schema
 // Present if the session has applied ParsedStatement::setting_changes.
 inline constexpr const char* kAppliedChangesSetting = "quorate.has_applied_changes";
 inline constexpr const char* kProcessIdSetting = "quorate.backend_pid";
+inline constexpr const char* kDrawnValuesSetting = "quorate.drawn_values";  // See DrawnValues::format_text.
 
 struct Statement {
   std::string text;  // One statement as the client wrote it, with its options clause.
@@ -108,7 +110,8 @@ struct StatementResult {
   Unencoded<bool> is_repeated{};  // It is the recorded result of an earlier attempt with its request ID.
   // If it is set, more rows may follow `values`, and `tag` does not count them.
   Unencoded<std::shared_ptr<ResultStream>> stream;
-  Unencoded<Duration> step_duration{};  // How long a Statement::step took on this node.
+  Unencoded<Duration> step_duration{};    // How long a Statement::step took on this node.
+  Unencoded<DrawnValues> drawn_values{};  // By its transaction so far.
 };
 
 // With an error, nothing took effect, and `statements` holds the results before the failing statement.

@@ -25,6 +25,10 @@ using Privileges = uint32_t;
 struct RelationAccess {
   std::string relation;  // The stored name. With kExecute, it is a function's.
   Privilege privilege;
+  // Unless it is empty, the privilege on this column suffices, or for kAnyColumn that on any.
+  std::string column;
 };
+
+inline constexpr const char* kAnyColumn = "\xff";  // It is no UTF-8, and so no name.
 
 }  // namespace quorate::sql

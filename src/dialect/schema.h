@@ -32,8 +32,11 @@ struct TableColumn {
 struct Table {
   std::string name;
   std::vector<TableColumn> columns;
-  std::string view_sql;    // Of a view: its CREATE VIEW text in sqlite_schema.
-  bool is_strict = false;  // SQLite's STRICT, which allows only its own few type names.
+  std::string view_sql;          // Of a view: its CREATE VIEW text in sqlite_schema.
+  bool is_strict = false;        // SQLite's STRICT, which allows only its own few type names.
+  bool is_materialized = false;  // It holds the rows of a materialized view.
+  bool is_populated = true;
+  bool has_column_grants = false;
 };
 
 // A column of an index's key. An expression has an empty name.
@@ -74,6 +77,11 @@ class Schema {
   virtual std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> /*kinds*/,
                                                          const std::string& /*name*/) {
     return std::nullopt;
+  }
+  // In the order of their creation. The parent 0 gives the entries that have none.
+  virtual std::vector<CatalogEntry> list_catalog_entries(int64_t /*parent_oid*/,
+                                                         std::optional<ObjectKind> /*kind*/) {
+    return {};
   }
   // Returns 0 for a table without an entry, such as an internal one.
   int64_t find_table_oid(const std::string& name) {

@@ -9,7 +9,8 @@ namespace quorate::sql {
 struct User {
   std::string scram_verifier;  // In PostgreSQL's format; empty for `admin` until its password is set.
   Role role = Role::kAdmin;
-  int64_t generation = 0;  // Tells this user from the dropped users of the same name.
+  int64_t generation = 0;       // Tells this user from the dropped users of the same name.
+  bool has_own_schema = false;  // One has the user's name, so "$user" in a search path leads to it.
 };
 
 // Throws 28000 if `stored_generation` is absent because there is no such user, and 28P01 if it differs from

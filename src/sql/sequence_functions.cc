@@ -64,6 +64,7 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   }
   if (is_named && context.inputs.is_recording() && !context.sequences.calls_setval)
     context.sequences.cached_values[state.counter] = step_count;
+  context.sequences.drawn_values.record_value(first_counter, *value, /*is_drawn=*/true);
   return *value;
 }
 
@@ -159,7 +160,27 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
     context.sequences.replayed_calls.push_back(call);
   }
   context.sequences.changed[sequence.counter] = {context.schema.make_sequence_name(), call.value};
+  if (is_called) context.sequences.drawn_values.record_value(sequence.counter, value, /*is_drawn=*/false);
   return value;
+}
+
+// currval, and without an argument lastval.
+Value get_drawn_value(TransactionContext& context, std::span<Value> arguments) {
+  const auto setting = std::ranges::find(context.settings, kDrawnValuesSetting, &SessionSetting::name);
+  DrawnValues values =
+      setting != context.settings.end() ? DrawnValues::parse_text(setting->value) : DrawnValues();
+  values.merge_values(context.sequences.drawn_values);
+  const ColumnSequence* sequence =
+      arguments.empty() ? nullptr : &context.schema.get_sequence(get_text(arguments[0]));
+  if (sequence != nullptr) check_privileges(context, ObjectKind::kSequence, sequence->name, kUsage | kSelect);
+  if (const auto value =
+          sequence != nullptr ? values.find_value(sequence->counter) : values.find_last_value())
+    return *value;
+  throw SqlException(
+      sqlstate::kObjectNotInPrerequisiteState,
+      fmt::format("{} is not yet defined in this {}",
+                  sequence != nullptr ? fmt::format("currval of sequence \"{}\"", sequence->name) : "lastval",
+                  setting != context.settings.end() ? "session" : "transaction"));
 }
 
 Value read_offset(TransactionContext& context, std::span<Value> arguments) {
@@ -221,6 +242,8 @@ void register_sequence_functions(TransactionContext& context) {
         });
   };
   add_strict_function("nextval", 1, draw_named_value);
+  add_strict_function("currval", 1, get_drawn_value);
+  add_strict_function("lastval", 0, get_drawn_value);
   add_strict_function("quorate_last_value", 1, read_offset);
   add_strict_function("setval", 2, set_value);
   add_strict_function("setval", 3, set_value);

@@ -1,4 +1,4 @@
-// nextval, setval and pg_get_serial_sequence.
+// nextval, setval, currval, lastval and pg_get_serial_sequence.
 //
 // A sequence's values come from a counter of the Environment, which never decreases and of which nodes cache
 // blocks. So setval leaves that counter alone: it points the sequence at a new one, with an offset. The

@@ -35,8 +35,18 @@ SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + "
     GRANT SELECT ON audit.events TO PUBLIC; GRANT USAGE ON tickets TO clerk;
     ALTER TABLE visits OWNER TO clerk;
     ALTER DEFAULT PRIVILEGES IN SCHEMA audit GRANT INSERT ON TABLES TO clerk;
+    GRANT SELECT (rate), UPDATE (rate) ON rates TO clerk;
+    CREATE DOMAIN price AS NUMERIC(8,2) NOT NULL DEFAULT 1 CHECK (gross(VALUE) > 0);
+    CREATE UNLOGGED TABLE prices (id INT, CONSTRAINT price_key PRIMARY KEY (id), net price);
+    INSERT INTO prices VALUES (1); COMMENT ON INDEX price_key IS 'The key';
+    CREATE MATERIALIZED VIEW totals (total) AS SELECT sum(net) FROM prices; CREATE INDEX ON totals (total);
+    CREATE VIEW named_totals (amount) AS TABLE totals;
+    CREATE MATERIALIZED VIEW copied_totals AS SELECT amount FROM named_totals;
+    CREATE FUNCTION count_events() RETURNS BIGINT LANGUAGE sql SET search_path = audit, public
+        AS 'SELECT count(*) FROM events';
 """
-TABLES = ["t", "users", "reports", "expenses", "rates", "audit.events", "report_totals", "visits", "people()"]
+TABLES = ["t", "users", "reports", "expenses", "rates", "audit.events", "report_totals", "visits", "people()",
+          "prices", "copied_totals", "count_events()"]
 
 
 @pytest.fixture(scope="module")
@@ -72,7 +82,8 @@ def read_privileges(connection_string):
     with psycopg.connect(connection_string) as connection:
         return connection.execute("""
             SELECT table_name, grantee, privilege_type, has_schema_privilege('clerk', table_schema, 'USAGE'),
-                   has_sequence_privilege('clerk', 'tickets', 'USAGE'), (SELECT count(*) FROM pg_default_acl)
+                   has_sequence_privilege('clerk', 'tickets', 'USAGE'), (SELECT count(*) FROM pg_default_acl),
+                   has_column_privilege('clerk', 'rates', 'rate', 'UPDATE')
             FROM information_schema.table_privileges
             WHERE grantee <> 'admin' AND table_schema IN ('public', 'audit') ORDER BY 1, 2, 3""").fetchall()
 
@@ -113,6 +124,8 @@ def test_dump_restores_rows_keys_and_sequences(connection_strings, start_cluster
         assert connection.execute("INSERT INTO audit.events DEFAULT VALUES RETURNING id > 2").fetchone()[0]
         with expect_sqlstate("23503"):
             connection.execute("INSERT INTO audit.events (user_id) VALUES (99)")
+        with expect_sqlstate("23514"):
+            connection.execute("UPDATE prices SET net = 0")
 
 
 @pytest.mark.parametrize("selection", ["--table=users", "--table=audit.ev*", "--schema=audit",

@@ -76,3 +76,10 @@ def test_joins_skip_only_the_keys_that_give_no_row(servers):
     assert sum("FAILED KEYS" in plan for plan in plans) > len(plans) / 2
     for query in queries:
         assert quorate.execute(query).fetchall() == postgres.execute(query).fetchall(), query
+
+
+def test_groups_whose_maximum_grows_fit_the_working_memory(start_cluster):
+    node = start_cluster("--layout", "1", "--memory-limit", "256MiB").nodes[0]
+    assert node.query(
+        "SELECT sum(length(longest)) FROM (SELECT max(repeat('x', g / 20000 * 2000)) AS longest"
+        " FROM generate_series(0, 39999) g GROUP BY g % 20000) groups") == [(40_000_000,)]

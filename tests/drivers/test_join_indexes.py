@@ -98,3 +98,10 @@ def test_index_on_a_date_serves_a_comparison_with_a_timestamp(connection, unique
     for condition in ("day = (SELECT max(day) FROM {}) + INTERVAL '1 day'", "day > now()"):
         query = f"EXPLAIN QUERY PLAN SELECT note FROM {unique_name} WHERE {condition.format(unique_name)}"
         assert connection.execute(query).fetchall()[0][3].startswith("SEARCH")
+
+
+def test_index_serves_a_condition_outside_a_lateral_subquery(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (id INT PRIMARY KEY, n INT)")
+    plan = connection.execute(f"""EXPLAIN QUERY PLAN SELECT total FROM {unique_name} a JOIN LATERAL
+        (SELECT id, a.n + n AS total FROM {unique_name}) b ON b.id = a.id""").fetchall()
+    assert any(row[3].startswith("SEARCH") for row in plan)

@@ -17,8 +17,10 @@ SCHEMA = """
     CREATE SCHEMA audit; CREATE TABLE audit.events (id INT);
     CREATE ROLE clerk LOGIN PASSWORD 'secret'; CREATE ROLE staff; GRANT staff TO clerk"""
 TABLE_PRIVILEGES = ["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "ALL"]
+COLUMN_PRIVILEGES = ["SELECT (id)", "SELECT (balance)", "INSERT (id)", "UPDATE (balance)", "ALL (id)"]
 PRIVILEGES_BY_OBJECT = {
-    "accounts": TABLE_PRIVILEGES, "TABLE entries": TABLE_PRIVILEGES, "totals": ["SELECT"],
+    "accounts": TABLE_PRIVILEGES + COLUMN_PRIVILEGES,
+    "TABLE entries": TABLE_PRIVILEGES, "totals": ["SELECT"],
     "audit.events": ["SELECT"], "ALL TABLES IN SCHEMA public": TABLE_PRIVILEGES[:-1],
     "SEQUENCE numbers": ["USAGE", "SELECT", "UPDATE"], "SCHEMA audit": ["USAGE"]}
 STATEMENTS = [
@@ -36,6 +38,10 @@ STATEMENTS = [
     "DELETE FROM entries USING accounts WHERE accounts.id = account_id",
     "WITH gone AS (DELETE FROM entries RETURNING 1) SELECT count(*) FROM gone",
     "TRUNCATE entries", "TRUNCATE accounts CASCADE",
+    "SELECT id FROM accounts", "SELECT a FROM accounts a", "SELECT id FROM accounts ORDER BY balance",
+    "SELECT 1 FROM accounts JOIN (SELECT 1 AS balance) b USING (balance)",
+    "SELECT x FROM (accounts a (n, x) CROSS JOIN (SELECT 1) b) j", "INSERT INTO accounts (id) VALUES (3)",
+    "MERGE INTO accounts USING (SELECT 3 AS n) s ON id = n WHEN NOT MATCHED THEN INSERT (id) VALUES (n)",
     "SELECT nextval('numbers')", "SELECT setval('numbers', 5)", "SELECT last_value FROM numbers",
 ]
 
@@ -195,3 +201,23 @@ def test_dropped_user_leaves_no_privileges_and_nologin_holds(cluster, connection
     assert not connection.execute(f"SELECT has_table_privilege('{table}', '{table}', 'SELECT')").fetchone()[0]
     with pytest.raises(psycopg.OperationalError, match="authentication failed"):
         cluster.nodes[0].connect(user=table, password="secret")
+
+
+def test_default_privileges_apply_to_the_objects_of_their_role(cluster, connection, table, user):
+    connection.execute(f"""CREATE USER {table}_migrator PASSWORD 'secret' ROLE admin;
+        ALTER DEFAULT PRIVILEGES FOR ROLE {table}_migrator GRANT SELECT ON TABLES TO {table};
+        CREATE TABLE {table}_of_admin (id INT)""")
+    with cluster.nodes[0].connect(user=f"{table}_migrator", password="secret") as migrator:
+        migrator.execute(f"CREATE TABLE {table}_of_migrator (id INT)")
+    assert is_allowed(user, f"TABLE {table}_of_migrator") and not is_allowed(user, f"TABLE {table}_of_admin")
+
+
+def test_internal_names_reveal_no_revoked_value(connection, table, user):
+    connection.execute(f"""CREATE TABLE {table}_keys (secret INTEGER PRIMARY KEY, name TEXT);
+                           GRANT SELECT (name) ON {table}_keys TO {table};
+                           CREATE MATERIALIZED VIEW {table}_copy AS TABLE {table}_keys;
+                           GRANT SELECT ON "{table}_copy (query)" TO {table}""")
+    assert is_allowed(user, f"SELECT name FROM {table}_keys")
+    for statement in [f"SELECT rowid FROM {table}_keys", f'TABLE "{table}_copy (query)"',
+                      f"SELECT (1, '') IN {table}_keys", f"REFRESH MATERIALIZED VIEW {table}_copy"]:
+        assert not is_allowed(user, statement), statement

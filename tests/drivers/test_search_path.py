@@ -13,8 +13,11 @@ DEFINITIONS = """
     CREATE TABLE IF NOT EXISTS b (id INT REFERENCES a ON UPDATE CASCADE, a DATE DEFAULT '2026-01-01');
     CREATE INDEX b_by_id ON b (id); CREATE SEQUENCE s START {1} OWNED BY a.id;
     CREATE VIEW v AS SELECT a.b FROM a JOIN b USING (id);
+    CREATE FUNCTION f() RETURNS INT LANGUAGE sql AS 'SELECT max(id) FROM a';
+    CREATE FUNCTION g() RETURNS INT LANGUAGE sql SET search_path = public AS 'SELECT f() + max(id) FROM b';
     INSERT INTO a (id) VALUES ({1}); INSERT INTO b (id) SELECT id FROM a"""
 STATEMENTS = [
+    "SELECT f()", "SELECT public.f(), public.g()", "SELECT * FROM public.f()",
     "SELECT * FROM a, b", "TABLE v", "SELECT a.b FROM ONLY a LEFT JOIN (b CROSS JOIN v) ON true",
     "SELECT extract(year FROM a), a IS DISTINCT FROM a, id IN (SELECT id FROM a) FROM b ORDER BY id, a",
     "SELECT substring(b FROM 1), position(b IN b), (SELECT max(id) FROM b) FROM a FOR UPDATE OF a",
@@ -156,3 +159,20 @@ def test_tables_of_a_crashed_node_are_dropped_after_its_restart(start_cluster):
             connection.execute("CREATE TEMP TABLE staged AS SELECT 2 AS id")
             assert count_temporary_tables(crashed) == 2
         assert kept.execute("TABLE staged").fetchall() == [(1,)]
+
+
+def test_schema_with_the_name_of_the_user_comes_first(cluster, connection, table):
+    connection.execute(f"CREATE USER {table} PASSWORD 'secret' ROLE admin")
+    query = f"SELECT current_schema, count(*) FROM {table}"
+    with cluster.nodes[0].connect(user=table, password="secret") as creator:
+        creator.execute(f"CREATE SCHEMA {table}; CREATE TABLE {table} AS SELECT 1 AS id")
+        with cluster.nodes[0].connect(user=table, password="secret") as later:
+            assert [user.execute(query).fetchone() for user in (creator, later)] == [(table, 1)] * 2
+        creator.execute("SET search_path = public")
+        assert creator.execute(query).fetchone() == connection.execute(query).fetchone() == ("public", 0)
+
+
+def test_view_definition_omits_the_temporary_schema(cluster):
+    with cluster.nodes[0].connect() as connection:
+        connection.execute("CREATE TEMP TABLE staged (id INT); CREATE VIEW v AS SELECT id FROM staged")
+        assert connection.execute("SELECT pg_get_viewdef('v')").fetchone() == (" SELECT id FROM staged;",)

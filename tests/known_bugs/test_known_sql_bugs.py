@@ -36,13 +36,6 @@ def test_index_serves_a_join(connection, unique_name, key, value):
     assert any(f"INDEX {unique_name}_index (" in row[3] for row in plan)
 
 
-def test_index_serves_a_condition_outside_a_lateral_subquery(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} (id INT PRIMARY KEY, n INT)")
-    plan = connection.execute(f"""EXPLAIN QUERY PLAN SELECT total FROM {unique_name} a JOIN LATERAL
-        (SELECT id, a.n + n AS total FROM {unique_name}) b ON b.id = a.id""").fetchall()
-    assert any(row[3].startswith("SEARCH") for row in plan)
-
-
 def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_name):
     connection.execute("""
         CREATE TABLE {0} (id INT PRIMARY KEY); INSERT INTO {0} VALUES (1), (2);
@@ -50,30 +43,3 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
-
-
-def test_groups_whose_maximum_grows_fit_the_working_memory(start_cluster):
-    node = start_cluster("--layout", "1", "--memory-limit", "256MiB").nodes[0]
-    assert node.query(
-        "SELECT sum(length(longest)) FROM (SELECT max(repeat('x', g / 20000 * 2000)) AS longest"
-        " FROM generate_series(0, 39999) g GROUP BY g % 20000) groups") == [(40_000_000,)]
-
-
-@pytest.mark.parametrize("statements, expected", [
-    ("""CREATE FUNCTION {0}_sum() RETURNS BIGINT LANGUAGE sql AS 'SELECT sum(n) FROM {0}';
-        CREATE TEMP TABLE {0} AS SELECT 7 AS n; SELECT {0}_sum()""", 7),
-    ("""CREATE FUNCTION {0}_sum() RETURNS BIGINT LANGUAGE sql AS 'SELECT sum(n) FROM {0}';
-        UPDATE {0} SET n = {0}_sum(); SELECT max(n) FROM {0}""", 3),
-    ("""CREATE FUNCTION {0}_draw() RETURNS FLOAT8 LANGUAGE sql AS 'SELECT random() AS x';
-        SELECT count(DISTINCT x) FROM (SELECT {0}_draw() AS x, generate_series(1, 2)) q""", 2),
-    ("""CREATE FUNCTION {0}_draw(n INT) RETURNS SETOF FLOAT8 LANGUAGE sql AS 'SELECT random()';
-        SELECT count(DISTINCT x) FROM {0}, {0}_draw(n) x""", 2),
-    ("SELECT name FROM {0} ORDER BY ROW(name, n)", "a"),
-])
-def test_functions_and_rows_answer_as_in_postgres(connection, unique_name, statements, expected):
-    with connection.transaction(force_rollback=True):
-        connection.execute(f"""CREATE TABLE {unique_name} (n INT, name TEXT COLLATE "en-US-x-icu");
-                               INSERT INTO {unique_name} VALUES (1, 'B'), (1, 'a')""")
-        for statement in statements.format(unique_name).split(";"):
-            cursor = connection.execute(statement)
-        assert cursor.fetchone() == (expected,)

@@ -19,6 +19,7 @@ from typing import Iterator, NamedTuple
 
 from psycopg import pq
 
+from differential.unspecified import Difference, Rows, explain_difference
 from support.cluster import BINARY
 from support.deployment import Deployment
 from support.postgres import PROGRAM_DIRECTORY, create_database, run_postgres
@@ -39,15 +40,20 @@ SKIPPED = re.compile(r"(COPY|SET|RESET|SHOW|BEGIN|START|COMMIT|END|ROLLBACK|ABOR
 VOLATILE = re.compile(r"\b(now|random|gen_random_uuid|uuidv\d|current_(time|timestamp)|localtime(stamp)?)\b",
                       re.IGNORECASE)
 
-Rows = list[tuple[bytes | None, ...]]
+# Quorate reports this version, and has its catalog.
+REPORTED_PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+# A rollback does not undo nextval, so this gives the statement that does.
+SEQUENCE_RESET = """SELECT string_agg(format(
+    'SELECT setval(%L, %s, %L);', format('%I.%I', schemaname, sequencename),
+    coalesce(last_value, start_value), last_value IS NOT NULL), '') FROM pg_sequences"""
 
 
 @dataclass(frozen=True)
 class Result:
     file_name: str
     statement: str
-    # agree, refused, different, dependent if it needs a refused statement, or accepted if only PostgreSQL
-    # refuses it.
+    # agree, refused, different, dependent if it needs a refused statement, accepted if only PostgreSQL
+    # refuses it, or explained if a check excuses one of those two differences.
     outcome: str
     detail: str = ""
 
@@ -56,6 +62,7 @@ class Servers(NamedTuple):
     postgres: pq.abc.PGconn
     quorate: pq.abc.PGconn
     complete: pq.abc.PGconn  # The PostgreSQL server that keeps what Quorate refuses.
+    reported: pq.abc.PGconn  # One of the version that Quorate reports. It keeps everything too.
 
 
 def split_statements(script: str) -> Iterator[str]:
@@ -85,35 +92,48 @@ def run_statement(connection: pq.abc.PGconn, statement: str) -> Rows | str:
             for row in range(result.ntuples)]
 
 
-def compare_statement(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn,
-                      statement: str) -> tuple[str, str] | None:
-    """Returns the outcome and its detail, or None if both refuse the statement."""
+def run_and_roll_back(connection: pq.abc.PGconn, statement: str) -> Rows | str:
+    run_statement(connection, "BEGIN")
+    result = run_statement(connection, statement)
+    run_statement(connection, "ROLLBACK")
+    return result
+
+
+def judge_difference(difference: Difference, reported: Rows | str) -> tuple[str, str]:
+    if not isinstance(reported, str) and Counter(reported) == Counter(difference.actual):
+        return "explained", "the answer of the reported version"
+    if explanation := explain_difference(difference):
+        return "explained", explanation
+    if isinstance(difference.expected, str):
+        return "accepted", difference.expected
+    expected, actual = Counter(difference.expected), Counter(difference.actual)
+    return "different", f"PostgreSQL: {list(expected - actual)[:2]}; Quorate: {list(actual - expected)[:2]}"
+
+
+def run_on_all(servers: Servers, statement: str) -> tuple[str, str] | None:
+    """Returns the outcome and its detail, or None if all servers refuse the statement."""
+    postgres, quorate, complete, _ = servers
+    is_valid = not isinstance(run_statement(complete, statement), str)
+    reported = run_statement(servers.reported, statement)
+    run_on_postgres = functools.partial(run_and_roll_back, postgres)
+    sequence_reset = run_statement(postgres, SEQUENCE_RESET)[0][0]
     run_statement(postgres, "BEGIN")
     expected = run_statement(postgres, statement)
-    if isinstance(expected, str):
-        run_statement(postgres, "ROLLBACK")
-        run_statement(quorate, "BEGIN")
-        actual = run_statement(quorate, statement)
-        run_statement(quorate, "ROLLBACK")
-        return None if isinstance(actual, str) else ("accepted", expected)
-    actual = run_statement(quorate, statement)
+    actual = (run_and_roll_back if isinstance(expected, str) else run_statement)(quorate, statement)
     commit_result = run_statement(postgres, "ROLLBACK" if isinstance(actual, str) else "COMMIT")
     if isinstance(actual, str):
+        if isinstance(expected, str):
+            return ("dependent", "") if is_valid else None
+        if isinstance(sequence_reset, bytes):
+            run_statement(postgres, sequence_reset.decode())
         return "refused", actual
     if isinstance(commit_result, str):
         return "accepted", commit_result
     # The order of ties is unspecified, so the rows are compared as multisets.
-    missing, surplus = Counter(expected) - Counter(actual), Counter(actual) - Counter(expected)
-    if len(actual) == len(expected) and (not missing or VOLATILE.search(statement)):
+    if not isinstance(expected, str) and len(actual) == len(expected) and (
+            Counter(actual) == Counter(expected) or VOLATILE.search(statement)):
         return "agree", ""
-    return "different", f"PostgreSQL: {list(missing)[:2]}; Quorate: {list(surplus)[:2]}"
-
-
-def run_on_all(servers: Servers, statement: str) -> tuple[str, str] | None:
-    """Like compare_statement, but also runs the statement on the complete server."""
-    is_valid = not isinstance(run_statement(servers.complete, statement), str)
-    return compare_statement(servers.postgres, servers.quorate, statement) or (
-        ("dependent", "") if is_valid else None)
+    return judge_difference(Difference(statement, expected, actual, run_on_postgres), reported)
 
 
 def load_shared_tables(servers: Servers, directory: Path, has_indexes: bool) -> None:
@@ -135,14 +155,13 @@ def load_shared_tables(servers: Servers, directory: Path, has_indexes: bool) -> 
             run_on_all(servers, statement.replace(" int4_ops", "").replace(" name_ops", ""))
 
 
-def run_file(arguments: argparse.Namespace, connection_string: str, complete_string: str,
-             file_name: str) -> list[Result]:
+def run_file(arguments: argparse.Namespace, connection_strings: list[str], file_name: str) -> list[Result]:
     with contextlib.ExitStack() as stack:
         deployment = stack.enter_context(Deployment(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
         deployment.start_nodes(arguments.binary)
         servers = Servers(*(pq.PGconn.connect(string.encode()) for string in (
-            create_database(connection_string), deployment.nodes[0].connection_string,
-            create_database(complete_string))))
+            create_database(connection_strings[0]), deployment.nodes[0].connection_string,
+            *map(create_database, connection_strings[1:]))))
         for connection in servers:
             stack.callback(connection.finish)
             run_statement(connection, "SET statement_timeout = '5s'")
@@ -162,11 +181,14 @@ def print_report(results: list[Result], arguments: argparse.Namespace) -> None:
     refusals = Counter(result.detail.split(': "')[0] for result in results if result.outcome == "refused")
     for message, count in refusals.most_common(arguments.groups):
         print(f"{count:5}x {message}")
+    explanations = Counter(result.detail for result in results if result.outcome == "explained")
+    for explanation, count in explanations.most_common():
+        print(f"{count:5} differ by {explanation}")
     counts = Counter(result.outcome for result in results)
-    print(f"Of {len(results) - counts['accepted']} statements that PostgreSQL accepts,",
-          f"{counts['agree']} agree, {counts['refused']} are refused, {counts['dependent']} need a refused",
-          f"statement and {counts['different']} differ.",
-          f"Quorate accepts {counts['accepted']} others.")
+    print(f"Of {len(results)} statements that a server accepts, {counts['agree']} agree, {counts['refused']}",
+          f"are refused, {counts['dependent']} need a refused statement, and {counts['explained']} differ in",
+          f"a way that a check explains. {counts['different']} differ otherwise, and only Quorate accepts",
+          f"{counts['accepted']}.")
 
 
 def main() -> int:
@@ -177,18 +199,20 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=BINARY)
     parser.add_argument("--postgres", type=Path, default=PROGRAM_DIRECTORY, metavar="DIRECTORY",
                         help="the directory of initdb and pg_ctl")
-    parser.add_argument("--show", nargs="*", choices=["refused", "dependent", "different", "accepted"],
-                        default=["different"], help="outcomes whose statements to print")
+    parser.add_argument("--show", nargs="*", default=["different", "accepted"],
+                        choices=["refused", "dependent", "explained", "different", "accepted"],
+                        help="outcomes whose statements to print")
     parser.add_argument("--groups", type=int, default=30, help="the number of frequent refusals to print")
     arguments = parser.parse_args()
     with (run_postgres(arguments.postgres) as connection_string,
           run_postgres(arguments.postgres) as complete_string,
+          run_postgres(REPORTED_PROGRAM_DIRECTORY) as reported_string,
           ProcessPoolExecutor(arguments.processes) as pool):
-        parts = pool.map(functools.partial(run_file, arguments, connection_string, complete_string),
-                         arguments.files)
+        connection_strings = [connection_string, complete_string, reported_string]
+        parts = pool.map(functools.partial(run_file, arguments, connection_strings), arguments.files)
         results = [result for part in parts for result in part]
     print_report(results, arguments)
-    return int(any(result.outcome == "different" for result in results))
+    return int(any(result.outcome in ("different", "accepted") for result in results))
 
 
 if __name__ == "__main__":

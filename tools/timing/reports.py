@@ -60,6 +60,7 @@ def main() -> None:
                         help="100 gives a million expenses and 600,000 items of orders")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--timeout", default="10s", help="Quorate's statement_timeout for a query")
+    parser.add_argument("--analyze", action="store_true", help="run ANALYZE on Quorate too")
     options = parser.parse_args()
     cluster = Cluster("--layout", "1", "--memory-limit", "4GiB")
     try:
@@ -73,6 +74,8 @@ def main() -> None:
                     quorate.execute(statement)
                     postgres.execute(statement)
                 postgres.execute("VACUUM ANALYZE")
+                if options.analyze:
+                    quorate.execute("ANALYZE")
                 quorate.execute("SELECT set_config('statement_timeout', %s, false)", [options.timeout])
                 compare_queries(quorate, postgres, queries, options.repeats)
     finally:

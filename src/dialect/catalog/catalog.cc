@@ -1,6 +1,8 @@
 #include "dialect/catalog/catalog.h"
 
 #include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/domains.h"
+#include "dialect/catalog/materialized_views.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/view_summary.h"
@@ -59,6 +61,7 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
       users_.begin(),
       {.oid = kAdminOid, .kind = kUser, .name = "admin", .number = static_cast<int64_t>(Role::kAdmin)});
 
+  for (const CatalogEntry& entry : list_entries(kDomain)) add_domain(schema, entry, children[entry.oid]);
   for (const CatalogEntry& entry : entries_) {
     if (entry.kind == kSequence && entry.parent_oid == 0) add_sequence(schema, entry, nullptr);
     if (entry.kind == kEnum) {
@@ -67,16 +70,20 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
       for (const CatalogEntry* label : children[entry.oid]) type.labels.push_back(*label);
       std::ranges::sort(type.labels, {}, &CatalogEntry::number);
     }
-    if (entry.kind != kTable && entry.kind != kView) continue;
+    if ((entry.kind != kTable && entry.kind != kView) || is_materialized_query(entry)) continue;
     CatalogRelation& relation = add_relation(schema, entry);
     const std::vector<const CatalogEntry*>& parts = children[entry.oid];
     const std::string sql = definitions[make_definition_key(false, entry.name)];
     add_columns(schema, relation, parts);
-    if (entry.kind == kTable) {
-      add_table_parts(schema, relation, sql, parts);
-    } else {
-      relation.query =
-          entry.source.empty() ? std::string(get_view_query(remove_view_summary(sql))) : entry.source;
+    if (entry.kind == kTable) add_table_parts(schema, relation, sql, parts);
+    if (entry.kind == kView || is_materialized_view(entry)) {
+      const CatalogEntry view = entry.kind == kView
+                                    ? entry
+                                    : schema.find_catalog_entry({kView}, get_query_name(entry.name)).value();
+      relation.query = view.source.empty() ? std::string(get_view_query(remove_view_summary(
+                                                 definitions[make_definition_key(false, view.name)])))
+                                           : view.source;
+      relation.has_column_list = view.has_property(property::kHasColumnList);
     }
     for (const CatalogEntry* part : parts) {
       const std::string& part_sql = definitions[make_definition_key(part->kind == kTrigger, part->name)];
@@ -122,9 +129,13 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     } else {
       column.default_text = format_default(schema, source.empty() ? stored.default_sql : source, column.type);
     }
+    parse_number(column.entry.get_property(property::kDomainOid), column.domain_oid);
+    if (const CatalogDomain* domain = find_domain(column.domain_oid);
+        domain != nullptr && domain->default_text == column.default_text)
+      column.default_text.clear();
   }
   for (const CatalogEntry* entry : children) {
-    if (entry->kind != kKey && entry->kind != kConstraint) continue;
+    if ((entry->kind != kKey && entry->kind != kConstraint) || is_hidden_check(entry->name)) continue;
     const auto stored = std::ranges::find_if(definition.constraints, [&](const StoredConstraint& constraint) {
       return entry->name ==
                  (constraint.is_key() ? table.name.get_sibling_name(constraint.name) : constraint.name) &&
@@ -142,6 +153,8 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     add_index(schema, table, {.oid = constraint.index_oid, .kind = kIndex, .name = entry->name},
               std::move(index));
     relations_.back().is_unique = true;
+    if (const std::string comment = entry->get_property(property::kIndexComment); !comment.empty())
+      relations_.back().entry.comment = comment;
     relations_.back().is_deferrable = constraint.definition.is_deferrable;
     relations_.back().is_primary = constraint.definition.kind == ConstraintKind::kPrimaryKey;
   }
@@ -172,6 +185,18 @@ void Catalog::add_sequence(Schema& schema, const CatalogEntry& entry, CatalogRel
     column.default_text.clear();
     column.sequence_oid = entry.oid;
     if (column.identity == '\0') column.identity = 'd';
+  }
+}
+
+void Catalog::add_domain(Schema& schema, const CatalogEntry& entry,
+                         std::span<const CatalogEntry* const> checks) {
+  CatalogDomain& domain =
+      domains_.emplace_back(entry, split_stored_name(schema, entry.name), get_base_type(schema, entry));
+  domain.default_text =
+      format_default(schema, entry.get_property(property::kDomainDefault), domain.base_type);
+  for (const CatalogEntry* check : checks) {
+    domain.is_not_null |= check->name.empty();
+    if (!check->name.empty()) domain.checks.push_back(*check);
   }
 }
 
@@ -213,6 +238,12 @@ const CatalogConstraint* Catalog::find_constraint(int64_t oid) const {
 const CatalogEnum* Catalog::find_enum(int64_t oid) const {
   const auto found = std::ranges::find(enums_, oid, [](const CatalogEnum& type) { return type.entry.oid; });
   return found != enums_.end() ? &*found : nullptr;
+}
+
+const CatalogDomain* Catalog::find_domain(int64_t oid) const {
+  const auto found =
+      std::ranges::find(domains_, oid, [](const CatalogDomain& domain) { return domain.entry.oid; });
+  return found != domains_.end() ? &*found : nullptr;
 }
 
 QualifiedName Catalog::split_name(const std::string& stored_name) const {

@@ -21,6 +21,7 @@ struct CatalogColumn {
   char identity = '\0';      // 'a' for ALWAYS, or 'd'.
   std::string name;
   int64_t sequence_oid = 0;  // Of an identity column.
+  int64_t domain_oid = 0;
 };
 
 struct CatalogRelation;
@@ -50,7 +51,8 @@ struct CatalogRelation {
   std::vector<const CatalogRelation*> indexes;
   std::vector<CatalogTrigger> triggers;
   bool is_referenced = false;
-  std::string query;
+  std::string query;  // Also of a materialized view, whose kind is kTable.
+  bool has_column_list = false;
   // Of an index.
   IndexDefinition index;
   bool is_unique = false;
@@ -66,6 +68,15 @@ struct CatalogEnum {
   QualifiedName name;
   int64_t schema_oid = kPublicSchemaOid;
   std::vector<CatalogEntry> labels;  // In their order.
+};
+
+struct CatalogDomain {
+  CatalogEntry entry;
+  QualifiedName name;
+  DeclaredType base_type;
+  std::string default_text;
+  bool is_not_null = false;
+  std::vector<CatalogEntry> checks;
 };
 
 struct CatalogProcedure {
@@ -87,6 +98,7 @@ class Catalog {
   const std::deque<CatalogRelation>& get_relations() const { return relations_; }
   const std::deque<CatalogConstraint>& get_constraints() const { return constraints_; }
   const std::vector<CatalogEnum>& get_enums() const { return enums_; }
+  const std::vector<CatalogDomain>& get_domains() const { return domains_; }
   const std::vector<CatalogProcedure>& get_procedures() const { return procedures_; }
 
   // Each returns null if there is no such object.
@@ -94,6 +106,7 @@ class Catalog {
   const CatalogRelation* find_relation(std::string_view stored_name) const;
   const CatalogConstraint* find_constraint(int64_t oid) const;
   const CatalogEnum* find_enum(int64_t oid) const;
+  const CatalogDomain* find_domain(int64_t oid) const;
   const CatalogEntry* find_entry(int64_t oid) const;
 
   // Empty if there is no such user.
@@ -113,6 +126,7 @@ class Catalog {
   void add_index(Schema& schema, CatalogRelation& table, const CatalogEntry& entry,
                  IndexDefinition definition);
   void add_sequence(Schema& schema, const CatalogEntry& entry, CatalogRelation* table);
+  void add_domain(Schema& schema, const CatalogEntry& entry, std::span<const CatalogEntry* const> checks);
   void bind_foreign_key(CatalogConstraint& key);
 
   std::vector<CatalogEntry> entries_;  // By OID.
@@ -121,6 +135,7 @@ class Catalog {
   std::deque<CatalogRelation> relations_;
   std::deque<CatalogConstraint> constraints_;
   std::vector<CatalogEnum> enums_;
+  std::vector<CatalogDomain> domains_;
   std::vector<CatalogProcedure> procedures_;
   absl::flat_hash_map<int64_t, CatalogRelation*> relations_by_oid_;
   absl::flat_hash_map<std::string, CatalogRelation*> relations_by_name_;  // In lower case.

@@ -16,6 +16,7 @@ enum class ObjectKind : char {
   kTable = 'r',
   kView = 'v',
   kEnum = 'e',
+  kDomain = 'D',  // See domains.h.
   kProcedure = 'p',
   kUser = 'u',
   kFunction = 'f',
@@ -46,6 +47,17 @@ inline constexpr const char* kAdded = "added";
 inline constexpr const char* kDropped = "dropped";
 // Of a sequence: it belongs to an identity column. A serial column's lacks it.
 inline constexpr const char* kIdentity = "identity";
+// Of a view: its definition names its columns, which its query may name otherwise.
+inline constexpr const char* kHasColumnList = "has_column_list";
+// Of a key: the comment on its index.
+inline constexpr const char* kIndexComment = "index_comment";
+// Of a table: it holds the rows of a materialized view. See materialized_views.h.
+inline constexpr const char* kMaterialized = "materialized";
+inline constexpr const char* kUnpopulated = "unpopulated";
+// Of a label: pg_enum.enumsortorder, unless that is its position.
+inline constexpr const char* kSortOrder = "sort_order";
+// Of a table: it was declared UNLOGGED, which only the catalog shows.
+inline constexpr const char* kUnlogged = "unlogged";
 inline constexpr const char* kNotValid = "not_valid";
 inline constexpr const char* kSequenceStart = "start";
 inline constexpr const char* kSequenceType = "type";

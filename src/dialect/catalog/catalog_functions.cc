@@ -65,8 +65,13 @@ Value get_expression(Context context, Arguments arguments) {
 
 Value get_constraint_definition(Context context, Arguments arguments) {
   const CatalogConstraint* constraint = context.catalog.find_constraint(get_integer_argument(arguments[0]));
-  if (constraint == nullptr) return {};
-  Value text = format_constraint(*constraint, get_flag(arguments, 1), context.qualifies_public());
+  const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(arguments[0]));
+  if (constraint == nullptr &&
+      (entry == nullptr || context.catalog.find_domain(entry->parent_oid) == nullptr))
+    return {};
+  Value text = constraint != nullptr
+                   ? format_constraint(*constraint, get_flag(arguments, 1), context.qualifies_public())
+                   : format_check(*entry, entry->source, get_flag(arguments, 1));
   return get_expression(context, {&text, 1});
 }
 
@@ -79,8 +84,8 @@ Value get_index_definition(Context context, Arguments arguments) {
 }
 
 Value get_view_definition(Context context, Arguments arguments) {
-  const CatalogRelation* view = find_relation(context, arguments[0], ObjectKind::kView);
-  return view != nullptr ? format_view_query(context.catalog, *view, context.qualifies_public()) : Value();
+  const CatalogRelation* view = context.catalog.find_relation(get_oid(context, arguments[0]));
+  return view != nullptr && !view->query.empty() ? format_view_query(context, *view) : Value();
 }
 
 Value get_trigger_definition(Context context, Arguments arguments) {
@@ -141,6 +146,8 @@ Value get_procedure_arguments(Context context, Arguments arguments) {
 Value get_object_comment(Context context, Arguments arguments) {
   const int64_t oid = get_integer_argument(arguments[0]);
   if (oid == kPublicSchemaOid) return get_comment(&context.catalog.get_schemas().front());
+  if (const CatalogRelation* relation = context.catalog.find_relation(oid))
+    return get_comment(&relation->entry);
   const CatalogEntry* entry = context.catalog.find_entry(oid);
   return entry != nullptr && entry->kind == ObjectKind::kColumn ? Value() : get_comment(entry);
 }
@@ -158,7 +165,11 @@ Value get_column_comment(Context context, Arguments arguments) {
 
 Value check_visibility(Context context, Arguments arguments) {
   const int64_t oid = get_integer_argument(arguments[0]);
-  if (oid < kFirstUserOid) return int64_t{1};
+  if (oid < kFirstUserOid) {
+    return int64_t{std::ranges::none_of(get_system_tables(), [&](const SystemTable& table) {
+      return table.oid == oid && contains_character(table.name, '.');
+    })};
+  }
   const CatalogRelation* relation = context.catalog.find_relation(oid);
   if (relation != nullptr) return int64_t{context.find_visible_relation(relation->name.name) == relation};
   const CatalogEntry* entry = context.catalog.find_entry(oid % kEnumArrayOffset);
@@ -237,7 +248,7 @@ Grantee get_grantee(Context context, const Value& name_or_oid) {
 
 // The arguments are a user unless it is the current one, an object of `type`, `column_count` columns, and a
 // list of privileges, of which any suffices. kText stands for the database.
-template <Type type, size_t column_count = 0>
+template <Type type, size_t column_count = 0, bool includes_columns = column_count != 0>
 Value check_privilege(Context context, Arguments arguments) {
   const bool has_user = arguments.size() == 3 + column_count;
   const Grantee grantee = get_grantee(context, has_user ? arguments[0] : Value(std::string(context.user)));
@@ -245,8 +256,15 @@ Value check_privilege(Context context, Arguments arguments) {
   const CatalogEntry* object =
       oid == kPublicSchemaOid ? &context.catalog.get_schemas().front() : context.catalog.find_entry(oid);
   if (object == nullptr && oid >= kFirstUserOid) return {};
-  const Privileges privileges =
-      object != nullptr ? get_privileges(*object, grantee) : kSelect | kUsage | kExecute;
+  Privileges privileges = object != nullptr ? get_privileges(*object, grantee) : kSelect | kUsage | kExecute;
+  if (const CatalogRelation* table = includes_columns ? context.catalog.find_relation(oid) : nullptr) {
+    const Value& name_or_number = arguments[arguments.size() - 2];
+    for (const CatalogColumn& column : table->columns) {
+      if (column_count == 0 || name_or_number == Value(column.name) ||
+          name_or_number == Value(column.entry.number))
+        privileges |= get_privileges(column.entry, grantee);
+    }
+  }
   for (const auto item : absl::StrSplit(get_text_argument(arguments.back()), ',')) {
     const Token name{.text = strip_whitespace({item.data(), item.size()})};
     if (grantee.role == Role::kAdmin || name.is("CONNECT") || (privileges & parse_privilege(name.text)) != 0)
@@ -380,7 +398,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"has_table_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass>},
       {"has_sequence_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass>},
       {"has_function_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegProcedure>},
-      {"has_any_column_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass>},
+      {"has_any_column_privilege", kObjectAndPrivilege, kBoolean, check_privilege<kRegClass, 0, true>},
       {"has_column_privilege",
        {{kOid, kInt2, kText}, {kOid, kText, kText}, {kText, kText, kText}, {kText, kText, kText, kText}},
        kBoolean,

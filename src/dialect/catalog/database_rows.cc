@@ -1,6 +1,8 @@
 // The rows of pg_catalog that describe schemas, types, procedures, users and the database.
 #include <fmt/ranges.h>
 
+#include "dialect/catalog/domains.h"
+#include "dialect/catalog/enums.h"
 #include "dialect/catalog/extensions.h"
 #include "dialect/catalog/object_references.h"
 #include "dialect/catalog/privileges.h"
@@ -63,6 +65,22 @@ void add_types(const CatalogContext& context, SystemRows& rows) {
     add_type(context, properties.type, rows);
     if (properties.array_type != Type::kUnknown) add_type(context, properties.array_type, rows);
   }
+  for (const CatalogDomain& domain : context.catalog.get_domains()) {
+    add_type(context, domain.base_type.type, rows);
+    rows.set_fields({{"oid", domain.entry.oid},
+                     {"typname", domain.name.name},
+                     {"typnamespace", context.catalog.get_schema_oid(domain.name)},
+                     {"typowner", get_owner_oid(domain.entry)},
+                     {"typtype", 'd'},
+                     {"typelem", 0},
+                     {"typarray", 0},
+                     {"typinput", 0},
+                     {"typbasetype", get_type_oid(domain.base_type.type)},
+                     {"typtypmod", encode_type_modifier(domain.base_type)},
+                     {"typnotnull", domain.is_not_null},
+                     {"typdefault", make_optional_text(domain.default_text)},
+                     {"typdefaultbin", make_optional_text(domain.default_text)}});
+  }
   for (const CatalogEnum& type : context.catalog.get_enums()) {
     add_type(context, static_cast<Type>(type.entry.oid), rows);
     rows.set_fields({{"typnamespace", type.schema_oid}, {"typtype", 'e'}, {"typinput", kEnumInputOid}});
@@ -76,7 +94,7 @@ void add_enum_labels(const CatalogContext& context, SystemRows& rows) {
     for (const CatalogEntry& label : type.labels) {
       rows.add_row({{"oid", label.oid},
                     {"enumtypid", type.entry.oid},
-                    {"enumsortorder", Value(static_cast<double>(label.number))},
+                    {"enumsortorder", Value(double{get_sort_order(label)})},
                     {"enumlabel", label.name}});
     }
   }
@@ -134,6 +152,9 @@ void add_functions(const CatalogContext& context, SystemRows& rows) {
                   {"prorettype", get_oid(function.result_sql)},
                   {"proargtypes", format_integer_array(types)},
                   {"prosrc", function.body}});
+    if (function.search_path)
+      rows.set_fields({{"proconfig", format_array(std::vector<Value>{"search_path=" + *function.search_path},
+                                                  Type::kText)}});
   }
 }
 
@@ -224,18 +245,19 @@ void add_default_privileges(const CatalogContext& context, SystemRows& rows) {
     const auto kind = static_cast<ObjectKind>(entry.number);
     // One for all schemas replaces the built-in defaults, and one for a schema adds to them.
     if (entry.name.empty()) {
-      CatalogEntry object{.kind = kind};
+      CatalogEntry object{.kind = kind,
+                          .properties = {{property::kOwner, std::to_string(get_owner_oid(entry))}}};
       copy_privileges(entry, object);
       grants = list_grants(object);
     }
     rows.add_row({{"oid", entry.oid},
-                  {"defaclrole", kAdminOid},
+                  {"defaclrole", get_owner_oid(entry)},
                   {"defaclnamespace",
                    entry.name.empty() ? 0 : find_by_name(context.catalog.get_schemas(), entry.name)->oid},
                   {"defaclobjtype", kind == ObjectKind::kProcedure ? 'f'
                                     : kind == ObjectKind::kEnum    ? 'T'
                                                                    : static_cast<char>(kind)},
-                  {"defaclacl", format_acl(grants, kAdminOid, context.catalog.get_users())}});
+                  {"defaclacl", format_acl(grants, get_owner_oid(entry), context.catalog.get_users())}});
   }
 }
 
@@ -267,7 +289,8 @@ void add_tablespaces(const CatalogContext& /*context*/, SystemRows& rows) {
 
 void add_settings(const CatalogContext& context, SystemRows& rows) {
   for (const auto& [name, value] : context.settings) {
-    if (name != kDatabaseSetting && name != kTemporarySchemaSetting && name != kAppliedChangesSetting)
+    if (name != kDatabaseSetting && name != kTemporarySchemaSetting && name != kAppliedChangesSetting &&
+        name != kDrawnValuesSetting)
       rows.add_row({{"name", name}, {"setting", value}, {"vartype", "string"}, {"sourceline", Value()}});
   }
 }

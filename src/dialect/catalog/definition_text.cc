@@ -137,6 +137,8 @@ std::string qualify_default(const Catalog& catalog, const std::string& text) {
   const TokenCursor cursor(text);
   std::vector<TextEdit> edits;
   const std::vector<CatalogEntry> functions = catalog.list_entries(ObjectKind::kFunction);
+  std::vector<CatalogEntry> types = catalog.list_entries(ObjectKind::kEnum);
+  std::ranges::transform(catalog.get_domains(), std::back_inserter(types), &CatalogDomain::entry);
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
     if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is("nextval")) {
@@ -149,10 +151,8 @@ std::string qualify_default(const Catalog& catalog, const std::string& text) {
         edits.push_back({{index, index + 1}, fmt::format("public.{}", token.text)});
     } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") &&
                !cursor.get_token(index + 1).is(".")) {
-      for (const CatalogEnum& type : catalog.get_enums()) {
-        if (equals_ignoring_case(type.entry.name, unquote_token(token)))
-          edits.push_back({{index, index + 1}, type.name.format_text(true)});
-      }
+      if (find_by_name(types, unquote_token(token)) != nullptr)
+        edits.push_back({{index, index + 1}, fmt::format("public.{}", token.text)});
     }
   }
   return apply_text_edits(cursor, edits);
@@ -168,9 +168,15 @@ std::string format_constraint(const CatalogConstraint& constraint, bool is_prett
                        definition.has_equal_nulls ? kEqualNullsClause : "",
                        format_identifiers(definition.columns), definition.format_timing());
   }
-  const std::string condition = normalize_expression(
-      constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source);
-  return fmt::format("CHECK ({}){}", is_pretty ? condition : enclose_expression(condition), validity);
+  return format_check(constraint.entry,
+                      constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source,
+                      is_pretty);
+}
+
+std::string format_check(const CatalogEntry& entry, std::string_view condition, bool is_pretty) {
+  const std::string text = normalize_expression(condition);
+  return fmt::format("CHECK ({}){}", is_pretty ? text : enclose_expression(text),
+                     entry.has_property(property::kNotValid) ? " NOT VALID" : "");
 }
 
 std::string format_index(const CatalogRelation& index, bool qualifies_public) {
@@ -195,18 +201,30 @@ std::string format_index_column(const CatalogRelation& index, size_t position) {
   return format_identifier(index.columns[position].name);
 }
 
-std::string format_view_query(const Catalog& catalog, const CatalogRelation& view, bool qualifies_public) {
-  if (!qualifies_public) return " " + view.query + ";";
+std::string format_view_query(const CatalogContext& context, const CatalogRelation& view) {
   const TokenCursor cursor(view.query);
   const std::set<std::string> common_tables = list_common_table_names(view.query);
   std::vector<TextEdit> edits;
   for (const uint32_t index : list_source_indexes(cursor)) {
-    const std::string name = to_lower(unquote_token(cursor.get_token(index)));
-    const CatalogRelation* relation = catalog.find_relation(name);
-    if (relation != nullptr && !cursor.get_token(index - 1).is(".") && !common_tables.contains(name))
-      edits.push_back({{index, index + 1}, relation->name.format_text(true)});
+    const bool has_schema = cursor.get_token(index - 1).is(".");
+    const QualifiedName name{
+        has_schema ? fold_identifier(cursor.get_token(index - 2)) : std::string(kPublicSchema),
+        to_lower(unquote_token(cursor.get_token(index)))};
+    const CatalogRelation* relation = context.catalog.find_relation(name.get_stored_name());
+    if (relation == nullptr || common_tables.contains(name.name)) continue;
+    const bool is_visible = context.find_visible_relation(name.name) == relation;
+    if (is_visible && has_schema) edits.push_back({{index - 2, index}, ""});
+    if (!is_visible && !has_schema) edits.push_back({{index, index + 1}, relation->name.format_text(true)});
   }
-  return " " + qualify_default(catalog, apply_text_edits(cursor, edits)) + ";";
+  std::string text = apply_text_edits(cursor, edits);
+  if (context.qualifies_public()) text = qualify_default(context.catalog, text);
+  if (view.has_column_list) {
+    std::vector<std::string> names;
+    std::ranges::transform(view.columns, std::back_inserter(names), &CatalogColumn::name);
+    text = fmt::format("SELECT * FROM ({}) AS {} ({})", text, format_identifier(view.name.name),
+                       format_identifiers(names));
+  }
+  return " " + text + ";";
 }
 
 }  // namespace quorate::sql

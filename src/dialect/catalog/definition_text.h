@@ -3,6 +3,7 @@
 #pragma once
 
 #include "dialect/catalog/catalog.h"
+#include "dialect/catalog/system_tables.h"
 
 namespace quorate::sql {
 
@@ -16,9 +17,12 @@ std::string format_sequence_default(const QualifiedName& sequence, bool qualifie
 std::string qualify_default(const Catalog& catalog, const std::string& text);
 
 std::string format_constraint(const CatalogConstraint& constraint, bool is_pretty, bool qualifies_public);
+// `entry` is that of a domain's check or of a table's.
+std::string format_check(const CatalogEntry& entry, std::string_view condition, bool is_pretty);
 std::string format_index(const CatalogRelation& index, bool qualifies_public);
 // The key or included column at `position`, which starts at 0, without its options.
 std::string format_index_column(const CatalogRelation& index, size_t position);
-std::string format_view_query(const Catalog& catalog, const CatalogRelation& view, bool qualifies_public);
+// A relation has its schema unless the session finds it without.
+std::string format_view_query(const CatalogContext& context, const CatalogRelation& view);
 
 }  // namespace quorate::sql

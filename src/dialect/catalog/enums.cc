@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/object_names.h"
 #include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -34,6 +35,12 @@ std::string format_written_type(Schema& schema, const DeclaredType& type) {
   const QualifiedName name = split_stored_name(schema, schema.find_enum(type.type)->name);
   // A built-in type would hide the unqualified name.
   return name.format_text(/*qualifies_public=*/parse_written_type(name.name).type != Type::kUnknown);
+}
+
+float get_sort_order(const CatalogEntry& label) {
+  float order = 0;
+  return parse_number(label.get_property(property::kSortOrder), order) ? order
+                                                                       : static_cast<float>(label.number);
 }
 
 }  // namespace quorate::sql

@@ -17,4 +17,7 @@ void check_label(Schema& schema, Type type, const std::string& text);
 // How a client's statement names `type`. Empty for an untyped column.
 std::string format_written_type(Schema& schema, const DeclaredType& type);
 
+// pg_enum.enumsortorder.
+float get_sort_order(const CatalogEntry& label);
+
 }  // namespace quorate::sql

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/materialized_views.h"
 #include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/type_catalog.h"
@@ -47,7 +48,7 @@ void add_schemata(const CatalogContext& context, SystemRows& rows) {
 void add_tables(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& table : context.catalog.get_relations()) {
     if (table.entry.kind != kTable && table.entry.kind != kView) continue;
-    if (is_of_other_session(context, table)) continue;
+    if (is_of_other_session(context, table) || is_materialized_view(table.entry)) continue;
     const bool is_table = table.entry.kind == kTable;
     rows.add_row({{"table_type", is_temporary_name(table.name.schema) ? "LOCAL TEMPORARY"
                                  : is_table                           ? "BASE TABLE"
@@ -79,7 +80,7 @@ void add_table_privileges(const CatalogContext& context, SystemRows& rows) {
 void add_views(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& view : context.catalog.get_relations()) {
     if (view.entry.kind != kView) continue;
-    rows.add_row({{"view_definition", format_view_query(context.catalog, view, context.qualifies_public())},
+    rows.add_row({{"view_definition", format_view_query(context, view)},
                   {"check_option", "NONE"},
                   {"is_updatable", "NO"},
                   {"is_insertable_into", "NO"}});
@@ -140,7 +141,9 @@ void set_identity(const CatalogContext& context, const CatalogColumn& column, Sy
 
 void add_columns(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& table : context.catalog.get_relations()) {
-    if (table.entry.kind == kIndex || is_of_other_session(context, table)) continue;
+    if (table.entry.kind == kIndex || is_of_other_session(context, table) ||
+        is_materialized_view(table.entry))
+      continue;
     for (const CatalogColumn& column : table.columns) {
       const bool is_generated = column.generated != '\0';
       rows.add_row({{"column_name", column.name},
@@ -155,6 +158,12 @@ void add_columns(const CatalogContext& context, SystemRows& rows) {
                     {"is_generated", is_generated ? "ALWAYS" : "NEVER"},
                     {"is_updatable", format_flag(table.entry.kind == kTable)}});
       if (column.identity != '\0') set_identity(context, column, rows);
+      if (const CatalogDomain* domain = context.catalog.find_domain(column.domain_oid)) {
+        rows.set_fields({{"domain_catalog", context.get_database_name()},
+                         {"domain_schema", domain->name.schema},
+                         {"domain_name", domain->name.name},
+                         {"is_nullable", format_flag(!column.is_not_null && !domain->is_not_null)}});
+      }
       if (const LocaleCode code = get_locale_code(column.collation);
           column.collation != TextCollation::kDefault)
         rows.set_fields({{"collation_schema", "pg_catalog"},

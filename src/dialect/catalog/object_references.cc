@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/name_text.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
@@ -56,6 +57,9 @@ std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName
       }
     }
   }
+  for (const CatalogDomain& domain : catalog.get_domains()) {
+    if (equals_ignoring_case(domain.entry.name, get_stored_name(name))) return domain.entry.oid;
+  }
   for (const CatalogEnum& type : catalog.get_enums()) {
     if (equals_ignoring_case(type.entry.name, get_stored_name(name)))
       return type.entry.oid + (text.ends_with(']') ? kEnumArrayOffset : 0);
@@ -67,7 +71,9 @@ std::optional<int64_t> find_type_oid(const Catalog& catalog, const QualifiedName
 
 std::optional<int64_t> find_object_oid(const CatalogContext& context, Type type, const std::string& text) {
   if (uint32_t oid = 0; text == "-" || parse_number(text, oid)) return oid;
-  TokenCursor cursor(text);
+  const std::string sql =
+      type == Type::kRegType || type == Type::kRegProcedure ? text : quote_name_parts(text);
+  TokenCursor cursor(sql);
   if (cursor.peek_token(3).is(".") && cursor.peek_token(1).is(".")) {
     if (cursor.read_name() != context.get_database_name())
       throw SqlException(sqlstate::kFeatureNotSupported, "a reference to another database is not supported");
@@ -106,7 +112,8 @@ int64_t get_object_oid(const CatalogContext& context, Type type, const std::stri
                             : type == Type::kRegNamespace
                                 ? std::pair(sqlstate::kInvalidSchemaName, "schema")
                                 : std::pair(sqlstate::kUndefinedFunction, "function");
-  TokenCursor cursor(text);
+  const std::string sql = type == Type::kRegClass ? quote_name_parts(text) : text;
+  TokenCursor cursor(sql);
   throw SqlException(code, fmt::format("{} {} does not exist", noun,
                                        quote_for_message(get_stored_name(read_qualified_name(cursor)))));
 }

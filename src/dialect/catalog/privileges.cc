@@ -76,6 +76,9 @@ Privileges get_all_privileges(ObjectKind kind) {
       return kSelect | kUpdate | kUsage;
     case ObjectKind::kSchema:
       return kUsage | kCreate;
+    case ObjectKind::kColumn:
+      return kSelect | kInsert | kUpdate | kReferences;
+    case ObjectKind::kDomain:
     case ObjectKind::kEnum:
       return kUsage;
     case ObjectKind::kProcedure:
@@ -92,7 +95,7 @@ Privileges get_privileges(const CatalogEntry& object, const Grantee& grantee) {
   std::map<int64_t, Privileges> grants = list_grants(object);
   Privileges privileges = grants[kPublicGranteeOid];
   for (const int64_t oid : grantee.oids) privileges |= grants[oid];
-  if (!grantee.has_grants_only)
+  if (!grantee.has_grants_only && object.kind != ObjectKind::kColumn)
     privileges |= all & ~read_properties(object, kRevocationPrefix)[grantee.oids.front()];
   // Only the role admin changes the schema, and read_only never writes.
   privileges &= ~Privileges{kReferences | kCreateTrigger | kCreate};
@@ -144,7 +147,7 @@ bool remove_user_references(CatalogEntry& entry, int64_t user_oid) {
 
 std::map<int64_t, Privileges> list_grants(const CatalogEntry& object) {
   std::map<int64_t, Privileges> grants = read_properties(object, kGrantPrefix);
-  if (object.kind == ObjectKind::kDefaultPrivileges) return grants;
+  if (object.kind == ObjectKind::kDefaultPrivileges || object.kind == ObjectKind::kColumn) return grants;
   std::map<int64_t, Privileges> revocations = read_properties(object, kRevocationPrefix);
   grants[kPublicGranteeOid] |= get_public_defaults(object) & ~revocations[kPublicGranteeOid];
   grants[get_owner_oid(object)] |= get_all_privileges(object.kind) & ~revocations[get_owner_oid(object)];

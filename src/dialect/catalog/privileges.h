@@ -27,6 +27,8 @@ inline constexpr const char* kGrantsOnly = "grants_only";
 inline constexpr const char* kImplicitRole = "implicit_role";
 // Of a user: REVOKE has taken something from what its Role allows.
 inline constexpr const char* kHasRevocation = "has_revocation";
+// Of a table or a view: GRANT has named one of its columns.
+inline constexpr const char* kHasColumnGrants = "has_column_grants";
 inline constexpr const char* kNoLogin = "no_login";
 inline constexpr const char* kOwner = "owner";  // A user's OID.
 }  // namespace property

@@ -2,12 +2,14 @@
 #include <fmt/ranges.h>
 
 #include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/materialized_views.h"
 #include "dialect/catalog/object_references.h"
 #include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/catalog/sql_function.h"
 #include "dialect/catalog/type_catalog.h"
+#include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/search_path.h"
 #include "dialect/syntax/table_names.h"
@@ -46,7 +48,31 @@ std::string format_column_numbers(const CatalogRelation& table, std::span<const 
   return format_integer_array(numbers);
 }
 
+char get_persistence(const CatalogRelation& relation) {
+  if (is_temporary_name(relation.name.schema)) return 't';
+  return (relation.entry.kind == kIndex ? *relation.table : relation).entry.has_property(property::kUnlogged)
+             ? 'u'
+             : 'p';
+}
+
+void add_system_classes(SystemRows& rows) {
+  constexpr int64_t kFirstViewOid = 12000;
+  for (const SystemTable& table : get_system_tables()) {
+    const std::string_view name = split_once(table.name, '.').second;
+    rows.add_row({{"oid", table.oid},
+                  {"relname", name.empty() ? table.name : name},
+                  {"relnamespace", name.empty() ? kCatalogSchemaOid : kInformationSchemaOid},
+                  {"relowner", kAdminOid},
+                  {"reltuples", Value(-1.0)},
+                  {"relpersistence", 'p'},
+                  {"relkind", table.oid < kFirstViewOid ? 'r' : 'v'},
+                  {"relispopulated", true},
+                  {"relreplident", 'n'}});
+  }
+}
+
 void add_classes(const CatalogContext& context, SystemRows& rows) {
+  add_system_classes(rows);
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
     const ObjectKind kind = relation.entry.kind;
     rows.add_row({{"oid", relation.entry.oid},
@@ -60,13 +86,13 @@ void add_classes(const CatalogContext& context, SystemRows& rows) {
                   {"relfilenode", kind == kView ? 0 : relation.entry.oid},
                   {"reltuples", Value(-1.0)},
                   {"relhasindex", !relation.indexes.empty()},
-                  {"relpersistence", is_temporary_name(relation.name.schema) ? 't' : 'p'},
-                  {"relkind", static_cast<char>(kind)},
+                  {"relpersistence", get_persistence(relation)},
+                  {"relkind", is_materialized_view(relation.entry) ? 'm' : static_cast<char>(kind)},
                   {"relnatts", count_attributes(relation)},
                   {"relchecks", count_constraints(relation, ConstraintKind::kCheck)},
-                  {"relhasrules", kind == kView},
+                  {"relhasrules", !relation.query.empty()},
                   {"relhastriggers", has_triggers(relation)},
-                  {"relispopulated", true},
+                  {"relispopulated", !relation.entry.has_property(property::kUnpopulated)},
                   {"relreplident", kind == kTable ? 'd' : 'n'}});
   }
 }
@@ -99,7 +125,9 @@ void add_attributes(const CatalogContext& context, SystemRows& rows) {
                        {"atthasdef", !column->default_text.empty()},
                        {"attidentity", column->identity},
                        {"attgenerated", column->generated},
-                       {"attcollation", get_collation_oid(*column)}});
+                       {"attcollation", get_collation_oid(*column)},
+                       {"attacl", format_object_acl(column->entry, context.catalog.get_users())}});
+      if (column->domain_oid != 0) rows.set_fields({{"atttypid", column->domain_oid}, {"atttypmod", -1}});
       ++column;
     }
   }
@@ -125,7 +153,26 @@ char encode_action(std::string_view action) {
                                    : 'a';
 }
 
+void add_domain_checks(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogDomain& domain : context.catalog.get_domains()) {
+    for (const CatalogEntry& check : domain.checks) {
+      rows.add_row({{"oid", check.oid},
+                    {"conname", check.name},
+                    {"connamespace", context.catalog.get_schema_oid(domain.name)},
+                    {"contype", 'c'},
+                    {"convalidated", !check.has_property(property::kNotValid)},
+                    {"contypid", domain.entry.oid},
+                    {"confupdtype", ' '},
+                    {"confdeltype", ' '},
+                    {"confmatchtype", ' '},
+                    {"conislocal", true},
+                    {"conbin", check.source}});
+    }
+  }
+}
+
 void add_constraints(const CatalogContext& context, SystemRows& rows) {
+  add_domain_checks(context, rows);
   for (const CatalogConstraint& constraint : context.catalog.get_constraints()) {
     const StoredConstraint& definition = constraint.definition;
     const CatalogRelation& table = *constraint.table;
@@ -197,7 +244,35 @@ void add_indexes(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
+// PostgreSQL lists the two actions and the two checks of a foreign key as internal triggers.
+void add_key_triggers(const CatalogConstraint& key, SystemRows& rows) {
+  constexpr int64_t kFirstOid = int64_t{1} << 31;  // Above those of all objects and array types.
+  const StoredConstraint& definition = key.definition;
+  const std::array<std::pair<int, std::string_view>, 4> events = {
+      {{9, definition.delete_action}, {17, definition.update_action}, {5, ""}, {17, ""}}};
+  for (int64_t oid = kFirstOid + key.entry.oid * 4 % kFirstOid; const auto& [type, action] : events) {
+    const bool may_wait = action.empty() || action == "NO ACTION";
+    rows.add_row({{"oid", oid},
+                  {"tgrelid", (action.empty() ? key.table : key.referenced_table)->entry.oid},
+                  {"tgname", fmt::format("RI_ConstraintTrigger_{}_{}", action.empty() ? 'c' : 'a', oid)},
+                  {"tgtype", type},
+                  {"tgenabled", 'O'},
+                  {"tgisinternal", true},
+                  {"tgconstrrelid", (action.empty() ? key.referenced_table : key.table)->entry.oid},
+                  {"tgconstrindid", key.index_oid},
+                  {"tgconstraint", key.entry.oid},
+                  {"tgdeferrable", may_wait && definition.is_deferrable},
+                  {"tginitdeferred", may_wait && definition.is_deferred},
+                  {"tgattr", "[]"},
+                  {"tgargs", Value(Blob())}});
+    ++oid;
+  }
+}
+
 void add_triggers(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogConstraint& key : context.catalog.get_constraints()) {
+    if (key.referenced_table != nullptr) add_key_triggers(key, rows);
+  }
   for (const CatalogRelation& table : context.catalog.get_relations()) {
     for (const CatalogTrigger& trigger : table.triggers) {
       // PostgreSQL's bits of tgtype. Each trigger runs for each row.
@@ -225,7 +300,7 @@ int64_t get_rule_oid(const CatalogRelation& view) {
 
 void add_rules(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& view : context.catalog.get_relations()) {
-    if (view.entry.kind != kView) continue;
+    if (view.query.empty()) continue;
     rows.add_row({{"oid", get_rule_oid(view)},
                   {"rulename", "_RETURN"},
                   {"ev_class", view.entry.oid},
@@ -271,7 +346,7 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
     }
     if (entry.kind == kIndex && entry.parent_oid != 0)
       add_dependency("pg_class", entry.oid, "pg_class", entry.parent_oid, 0, 'a');
-    if (entry.kind == kView)
+    if (!relation.query.empty())
       add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", entry.oid, 0, 'i');
     const TokenCursor query(relation.query);
     std::set<std::string> source_names;
@@ -287,8 +362,9 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
     }
     for (const CatalogColumn& column :
          entry.kind == kIndex ? std::span<const CatalogColumn>() : relation.columns) {
-      if (is_enum_type(column.type.type) || is_enum_array_type(column.type.type)) {
-        add_dependency("pg_class", entry.oid, "pg_type", get_type_oid(column.type.type), 0, 'n');
+      if (column.domain_oid != 0 || is_enum_type(column.type.type) || is_enum_array_type(column.type.type)) {
+        add_dependency("pg_class", entry.oid, "pg_type",
+                       column.domain_oid != 0 ? column.domain_oid : get_type_oid(column.type.type), 0, 'n');
         rows.set_fields({{"objsubid", column.entry.number}});
       }
       if (column.default_text.empty()) continue;
@@ -297,6 +373,15 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
         if (const CatalogRelation* sequence = context.catalog.find_relation(name))
           add_dependency("pg_attrdef", column.entry.oid, "pg_class", sequence->entry.oid, 0, 'n');
       }
+    }
+  }
+  for (const CatalogDomain& domain : context.catalog.get_domains()) {
+    add_dependency("pg_type", domain.entry.oid, "pg_type", get_type_oid(domain.base_type.type), 0, 'n');
+    for (const CatalogEntry& function : context.catalog.list_entries(kFunction)) {
+      const std::string name = to_lower(context.catalog.split_name(function.name).name);
+      if (std::ranges::any_of(domain.checks,
+                              [&](const CatalogEntry& check) { return calls_any(check.source, {name}); }))
+        add_dependency("pg_type", domain.entry.oid, "pg_proc", function.oid, 0, 'n');
     }
   }
   for (const CatalogEntry& function : context.catalog.list_entries(kFunction)) {
@@ -341,14 +426,16 @@ void add_descriptions(const CatalogContext& context, SystemRows& rows) {
     add_comment(constraint.entry, "pg_constraint");
   for (const CatalogEntry& schema : catalog.get_schemas()) add_comment(schema, "pg_namespace");
   for (const CatalogEnum& type : catalog.get_enums()) add_comment(type.entry, "pg_type");
+  for (const CatalogDomain& domain : catalog.get_domains()) add_comment(domain.entry, "pg_type");
   for (const CatalogEntry& function : catalog.list_entries(kFunction)) add_comment(function, "pg_proc");
   for (const CatalogProcedure& procedure : catalog.get_procedures()) add_comment(procedure.entry, "pg_proc");
 }
 
-template <ObjectKind kind, void (*add_row)(const CatalogContext&, const CatalogRelation&, SystemRows&)>
+template <ObjectKind kind, void (*add_row)(const CatalogContext&, const CatalogRelation&, SystemRows&),
+          bool is_materialized = false>
 void add_relations_of(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
-    if (relation.entry.kind != kind) continue;
+    if (relation.entry.kind != kind || is_materialized_view(relation.entry) != is_materialized) continue;
     add_row(context, relation, rows);
     rows.set_fields({{"schemaname", relation.name.schema}});
   }
@@ -370,10 +457,38 @@ void add_table_statistics(const CatalogContext& /*context*/, const CatalogRelati
                 {"idx_blks_hit", Value()}});
 }
 
+// No use of a table or an index is counted.
+void add_table_use(const CatalogContext& /*context*/, const CatalogRelation& table, SystemRows& rows) {
+  rows.add_row({{"relid", table.entry.oid},
+                {"relname", table.name.name},
+                {"seq_scan", Value()},
+                {"idx_scan", Value()},
+                {"n_live_tup", Value()},
+                {"n_dead_tup", Value()}});
+}
+
+void add_index_use(const CatalogContext& /*context*/, const CatalogRelation& index, SystemRows& rows) {
+  rows.add_row({{"relid", index.table->entry.oid},
+                {"indexrelid", index.entry.oid},
+                {"relname", index.table->name.name},
+                {"indexrelname", index.name.name},
+                {"idx_scan", Value()},
+                {"idx_tup_read", Value()},
+                {"idx_tup_fetch", Value()}});
+}
+
 void add_view_summary(const CatalogContext& context, const CatalogRelation& view, SystemRows& rows) {
   rows.add_row({{"viewname", view.name.name},
                 {"viewowner", context.catalog.get_user_name(get_owner_oid(view.entry))},
-                {"definition", format_view_query(context.catalog, view, context.qualifies_public())}});
+                {"definition", format_view_query(context, view)}});
+}
+
+void add_materialized_summary(const CatalogContext& context, const CatalogRelation& view, SystemRows& rows) {
+  rows.add_row({{"matviewname", view.name.name},
+                {"matviewowner", context.catalog.get_user_name(get_owner_oid(view.entry))},
+                {"hasindexes", !view.indexes.empty()},
+                {"ispopulated", !view.entry.has_property(property::kUnpopulated)},
+                {"definition", format_view_query(context, view)}});
 }
 
 void add_index_summary(const CatalogContext& /*context*/, const CatalogRelation& index, SystemRows& rows) {
@@ -439,7 +554,10 @@ SystemRowSources list_relation_row_sources() {
           {"pg_opclass", add_operator_classes},
           {"pg_tables", add_relations_of<kTable, add_table_summary>},
           {"pg_statio_all_tables", add_relations_of<kTable, add_table_statistics>},
+          {"pg_stat_user_tables", add_relations_of<kTable, add_table_use>},
+          {"pg_stat_user_indexes", add_relations_of<kIndex, add_index_use>},
           {"pg_views", add_relations_of<kView, add_view_summary>},
+          {"pg_matviews", add_relations_of<kTable, add_materialized_summary, true>},
           {"pg_indexes", add_relations_of<kIndex, add_index_summary>},
           {"pg_sequences", add_relations_of<kSequence, add_sequence_summary>}};
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/name_text.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
@@ -100,7 +101,8 @@ std::vector<uint32_t> list_source_indexes(const TokenCursor& cursor) {
 
 std::string parse_relation_name(std::string_view text) {
   try {
-    TokenCursor cursor(text);
+    const std::string sql = quote_name_parts(text);
+    TokenCursor cursor(sql);
     const std::string name = read_object_name(cursor);
     cursor.expect_end();
     return to_lower(name);

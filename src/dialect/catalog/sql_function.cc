@@ -53,6 +53,13 @@ void read_result_type(TokenCursor& cursor, SqlFunction& function) {
 void read_option(TokenCursor& cursor, SqlFunction& function) {
   if (cursor.accept_token("AS")) {
     function.body = cursor.read_string();
+    function.has_string_body = true;
+  } else if (cursor.accept_sequence({"SET", "search_path"}) && cursor.accept_any({"TO", "="})) {
+    std::vector<std::string> schemas;
+    do {
+      schemas.push_back(cursor.read_name());
+    } while (cursor.accept_token(","));
+    function.search_path = format_identifiers(schemas);
   } else if (cursor.accept_token("RETURN")) {
     function.body = fmt::format("SELECT {}", cursor.get_text(skip_terms_until(cursor, {})));
   } else if (cursor.accept_token("LANGUAGE")) {

@@ -19,9 +19,11 @@ struct SqlFunction {
   std::string result_sql;                         // Otherwise a type, or a table's name.
   bool returns_set = false;
   bool is_strict = false;
-  char volatility = 'v';  // pg_proc.provolatile
-  std::string body;       // As it is written.
-  std::string query;      // The one statement of `body`.
+  char volatility = 'v';                   // pg_proc.provolatile
+  std::string body;                        // As it is written.
+  bool has_string_body = false;            // Its names are looked up at each call.
+  std::optional<std::string> search_path;  // Of SET search_path.
+  std::string query;                       // The one statement of `body`.
 };
 
 // `cursor` is at the parameter list. Throws SqlException, with 0A000 for a function that is more than one

@@ -130,6 +130,13 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "name setting unit category short_desc extra_desc context vartype source min_val max_val "
      "enumvals:_text boot_val reset_val sourcefile sourceline:int4 pending_restart:bool"},
     {"pg_shdescription", 2396, "objoid:oid classoid:oid description"},
+    {"pg_stat_user_indexes", 12188,
+     "relid:oid indexrelid:oid schemaname relname indexrelname idx_scan:int8 idx_tup_read:int8 "
+     "idx_tup_fetch:int8"},
+    {"pg_stat_user_tables", 12162,
+     "relid:oid schemaname relname seq_scan:int8 idx_scan:int8 n_live_tup:int8 n_dead_tup:int8 "
+     "last_vacuum:timestamptz last_autovacuum:timestamptz last_analyze:timestamptz "
+     "last_autoanalyze:timestamptz"},
     {"pg_statio_all_tables", 12170,
      "relid:oid schemaname relname heap_blks_read:int8 heap_blks_hit:int8 idx_blks_read:int8 "
      "idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 tidx_blks_read:int8 tidx_blks_hit:int8"},

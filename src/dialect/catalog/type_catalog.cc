@@ -56,6 +56,8 @@ std::string get_internal_type_name(const Catalog& catalog, Type type) {
 std::string format_catalog_type(const CatalogContext& context, const DeclaredType& type) {
   const int64_t oid = static_cast<uint32_t>(type.type);
   if (oid == 0) return "-";
+  if (const CatalogDomain* domain = context.catalog.find_domain(oid))
+    return domain->name.format_text(context.qualifies_public());
   if (const CatalogEnum* user_type = context.catalog.find_enum(oid))
     return user_type->name.format_text(context.qualifies_public());
   const Type element = get_element_type(type.type);

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/functions/numeric_formula.h"
 #include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
 #include "dialect/types/conversion.h"
@@ -20,8 +21,9 @@ namespace {
 
 enum class Statistic { kSum, kAverage };
 
-// An optional second argument is the scale of a term that is in the stored form.
-template <Statistic statistic, bool has_stored_result = false>
+// An optional second argument is the scale of a term that is in the stored form. With `takes_formula`, the
+// arguments are those of evaluate_formula instead.
+template <Statistic statistic, bool has_stored_result = false, bool takes_formula = false>
 class NumericSum final : public Aggregate {
  public:
   void add_row(Arguments arguments) override { accumulate_term(arguments, 1); }
@@ -38,15 +40,24 @@ class NumericSum final : public Aggregate {
 
  private:
   void accumulate_term(Arguments arguments, int direction) {
-    if (std::holds_alternative<Null>(arguments[0])) return;
-    if (const std::optional<double> real = find_non_finite(arguments[0])) {
-      if (*real != -HUGE_VAL) positive_count_ += direction;
-      if (*real != HUGE_VAL) negative_count_ += direction;
-      return;
+    if constexpr (takes_formula) {
+      std::visit([&](const auto& term) { add_term(term, 0, direction); }, evaluate_formula(arguments));
+    } else if (!is_null(arguments[0])) {
+      add_term(arguments[0], arguments.size() > 1 ? static_cast<int>(get_integer_argument(arguments[1])) : 0,
+               direction);
     }
-    const Decimal term = Decimal::convert_from_value(arguments[0]);
-    const int scale = std::max(
-        term.get_scale(), arguments.size() > 1 ? static_cast<int>(get_integer_argument(arguments[1])) : 0);
+  }
+
+  void add_term(const Value& term, int min_scale, int direction) {
+    if (is_null(term)) return;
+    const std::optional<double> real = find_non_finite(term);
+    if (!real) return add_term(Decimal::convert_from_value(term), min_scale, direction);
+    if (*real != -HUGE_VAL) positive_count_ += direction;
+    if (*real != HUGE_VAL) negative_count_ += direction;
+  }
+
+  void add_term(const Decimal& term, int min_scale, int direction) {
+    const int scale = std::max(term.get_scale(), min_scale);
     if (direction > 0) {
       total_ += term;
     } else {
@@ -209,6 +220,10 @@ const auto kFunctions = std::to_array<AggregateFunction>({
     {"quorate_numeric_sum", 2, create_state<NumericSum<Statistic::kSum>>, kIsBounded},
     {"quorate_numeric_avg", 2, create_state<NumericSum<Statistic::kAverage>>, kIsBounded},
     {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>, kIsBounded},
+    {"quorate_numeric_sum_of_formula", -1, create_state<NumericSum<Statistic::kSum, false, true>>,
+     kIsBounded},
+    {"quorate_numeric_avg_of_formula", -1, create_state<NumericSum<Statistic::kAverage, false, true>>,
+     kIsBounded},
     {"quorate_float_sum", 1, create_state<FloatSum<Statistic::kSum, false>>, kIsBounded},
     {"quorate_float_avg", 1, create_state<FloatSum<Statistic::kAverage, false>>, kIsBounded},
     {"quorate_float_sum_window", 1, create_state<FloatSum<Statistic::kSum, true>>},

@@ -2,15 +2,18 @@
 
 #include <array>
 #include <cmath>
+#include <map>
 #include <tuple>
 
 #include "base/error.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/interval.h"
 #include "dialect/types/jsonb.h"
 #include "dialect/types/network_address.h"
 #include "dialect/types/non_finite.h"
+#include "dialect/types/record.h"
 
 namespace quorate::sql {
 namespace {
@@ -72,6 +75,23 @@ int compare_intervals(std::string_view left, std::string_view right) {
   return left == right ? 0 : compare_keys(get_key(left), get_key(right));
 }
 
+// The values are texts, or with `is_array` arrays of them.
+int compare_in_locale(const Value& left, const Value& right, LocaleCode code, bool is_array) {
+  const auto* left_text = std::get_if<std::string>(&left);
+  const auto* right_text = std::get_if<std::string>(&right);
+  if (left_text == nullptr || right_text == nullptr) return compare_values(left, right, Type::kText);
+  thread_local std::map<LocaleCode, LocaleComparator> comparators;
+  if (!is_array)
+    return comparators.try_emplace(code, code).first->second.compare_texts(*left_text, *right_text);
+  const std::vector<Value> left_elements = parse_stored_array(*left_text).value_or(std::vector<Value>());
+  const std::vector<Value> right_elements = parse_stored_array(*right_text).value_or(std::vector<Value>());
+  for (size_t index = 0; index < std::min(left_elements.size(), right_elements.size()); ++index) {
+    if (const int order = compare_in_locale(left_elements[index], right_elements[index], code, false))
+      return order;
+  }
+  return compare_keys(left_elements.size(), right_elements.size());
+}
+
 // Text that is no stored form sorts last. A record has its names and types among its values.
 template <Type element_type, bool is_record = false>
 int compare_arrays(std::string_view left_text, std::string_view right_text) {
@@ -82,8 +102,13 @@ int compare_arrays(std::string_view left_text, std::string_view right_text) {
   for (size_t index = is_record ? 2 : 0; index < std::min(left->size(), right->size());
        index += is_record ? 3 : 1) {
     const auto* oid = is_record ? std::get_if<int64_t>(&(*left)[index - 1]) : nullptr;
-    const int order = compare_values((*left)[index], (*right)[index],
-                                     oid != nullptr ? static_cast<Type>(*oid) : element_type);
+    const auto* other_oid = is_record ? std::get_if<int64_t>(&(*right)[index - 1]) : nullptr;
+    const Type type = oid != nullptr ? static_cast<Type>(static_cast<uint32_t>(*oid)) : element_type;
+    const auto code = static_cast<LocaleCode>(
+        oid != nullptr && other_oid != nullptr ? std::max(*oid, *other_oid) >> kFieldLocaleShift : 0);
+    const int order = code != 0 ? compare_in_locale((*left)[index], (*right)[index], code,
+                                                    get_element_type(type) != Type::kUnknown)
+                                : compare_values((*left)[index], (*right)[index], type);
     if (order != 0) return order;
   }
   return compare_keys(left->size(), right->size());

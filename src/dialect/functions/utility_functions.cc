@@ -1,8 +1,9 @@
-// Functions on UUIDs and encodings, and calls with VARIADIC.
+// Functions on UUIDs, encodings and domains, and calls with VARIADIC.
 
 #include <boost/endian/conversion.hpp>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/domains.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/types/conversion.h"
@@ -76,12 +77,20 @@ Value spread_array(Arguments arguments) {
   return call_function(arguments[0], values);
 }
 
+// Takes a value, the result of a check, and the names of the domain and of that check.
+Value check_domain_value(Arguments arguments) {
+  if (arguments[1] != Value(int64_t{0}) || is_null(arguments[2]) || is_null(arguments[3]))
+    return std::move(arguments[0]);
+  throw SqlException(make_domain_violation(get_text_argument(arguments[2]), get_text_argument(arguments[3])));
+}
+
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_uuid_extract_version", 1, call_strict<extract_uuid_version>},
     {"quorate_uuid_extract_timestamp", 1, call_strict<extract_uuid_time>},
 
     {"quorate_unistr", 1, call_strict<decode_escapes>},
     {"quorate_send", 2, call_strict<encode_binary>},
+    {"quorate_check_domain", 4, check_domain_value},
     {"quorate_spread", -1, spread_array, /*uses_time_zone=*/true},
 });
 

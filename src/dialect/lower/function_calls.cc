@@ -5,6 +5,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/enums.h"
+#include "dialect/catalog/name_qualifier.h"
 #include "dialect/catalog/object_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/catalog/sql_function.h"
@@ -31,11 +32,12 @@ thread_local int call_depth = 0;
 // One call of a function. The arguments are text of the caller's statement.
 class Inliner {
  public:
-  Inliner(const CatalogEntry& entry, Schema& schema)
+  Inliner(const CatalogEntry& entry, Schema& schema, const TextWithPath& caller)
       : schema_(schema),
         name_(split_stored_name(schema, entry.name).name),
         function_(parse_sql_function(entry)),
-        body_(function_.query) {
+        query_(NameQualifier(schema).qualify_body(function_, caller)),
+        body_(query_) {
     const std::string result_name =
         function_.result_sql.empty() || parse_written_type(function_.result_sql).type != Type::kUnknown
             ? ""
@@ -116,10 +118,18 @@ class Inliner {
                                [&](const std::string& argument) { return is_volatile(argument); });
   }
 
-  std::string format_value() const {
+  // With `repeats`, the query runs again for each row of the caller, even if its arguments are constant.
+  std::string format_value(bool repeats) const {
+    const auto format_repeated = [&](const std::string& value) {
+      return repeats ? fmt::format(R"("?repeat"({}))", value) : value;
+    };
     if (function_.returns_set)
-      return fmt::format(R"("?named"(unnest(ARRAY{}), {}))", format_rows(name_), quote_literal(name_));
-    if (!is_expression()) return format_rows(name_);
+      return fmt::format(R"("?named"(unnest({}), {}))", format_repeated("ARRAY" + format_rows(name_)),
+                         quote_literal(name_));
+    if (!is_expression())
+      return repeats ? fmt::format(R"("?named"({}, {}))", format_repeated(format_rows(name_)),
+                                   quote_literal(name_))
+                     : format_rows(name_);
     const auto get_argument = [&](size_t index) { return arguments_[index]; };
     const std::string value = format_cast(format_body(1, get_argument, true), function_.result_sql);
     return fmt::format(R"("?named"({}, {}))",
@@ -156,12 +166,12 @@ class Inliner {
 
   // Whether the query is SELECT and one expression, without an alias, an aggregate or a subquery.
   bool is_plain_expression() const {
-    TokenCursor cursor(function_.query);
+    TokenCursor cursor(query_);
     cursor.read_token();
     skip_terms_until(cursor, {",", "AS", "FROM", "WHERE", "UNION", "EXCEPT", "INTERSECT", "GROUP", "HAVING",
                               "ORDER", "LIMIT", "OFFSET", "DISTINCT"});
     return cursor.is_at_end() &&
-           !has_token(function_.query.substr(body_.get_offset(body_.get_token(1))),
+           !has_token(query_.substr(body_.get_offset(body_.get_token(1))),
                       [](const Token& token, const Token& next) {
                         const std::string name = to_lower(token.text);
                         return token.is_any({"SELECT", "VALUES", "TABLE", "OVER"}) ||
@@ -210,6 +220,7 @@ class Inliner {
   Schema& schema_;
   const std::string name_;
   SqlFunction function_;
+  const std::string query_;
   TokenCursor body_;
   std::vector<std::string> arguments_;
 };
@@ -245,6 +256,20 @@ bool accepts_arguments(const SqlFunction& function, std::span<const Expression> 
   return true;
 }
 
+// In PostgreSQL, a VOLATILE function sees the rows that its caller's statement has changed so far.
+void check_changing_tables(const Expression& call, std::span<const Table* const> read_tables,
+                           std::span<const std::string> changing_tables, const TokenCursor& cursor) {
+  for (const Table* table : read_tables) {
+    if (std::ranges::any_of(changing_tables,
+                            [&](const std::string& name) { return equals_ignoring_case(name, table->name); }))
+      cursor.throw_unsupported(call.token_index,
+                               fmt::format("a VOLATILE function that reads {} while the statement changes it",
+                                           quote_for_message(table->name)),
+                               "Declare the function STABLE, so that it sees the table as it was, or write "
+                               "one row by its primary key.");
+  }
+}
+
 [[noreturn]] void lower_table_call(const Expression& call, const Inliner& inliner, const std::string& name,
                                    const TokenCursor& cursor) {
   const Token& next = cursor.get_token(call.range.end);
@@ -268,13 +293,16 @@ bool accepts_arguments(const SqlFunction& function, std::span<const Expression> 
 
 }  // namespace
 
-void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor, bool may_repeat,
+void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor,
+                         std::span<const std::string> changing_tables,
                          std::vector<RelationAccess>& accesses) {
   const bool has_schema =
       cursor.get_token(call.token_index - 1).is(".") && call.range.begin < call.token_index;
-  const QualifiedName name{
-      has_schema ? fold_identifier(cursor.get_token(call.token_index - 2)) : std::string(kPublicSchema),
-      fold_identifier(cursor.get_token(call.token_index))};
+  // See NameQualifier::mark_function_calls.
+  const std::string qualifier =
+      has_schema ? fold_identifier(cursor.get_token(call.token_index - 2)) : std::string(kPublicSchema);
+  const TextWithPath caller = split_search_path(qualifier);
+  const QualifiedName name{std::string(caller.text), fold_identifier(cursor.get_token(call.token_index))};
   if (name.schema == "pg_catalog" || name.schema == "information_schema") return;
   const std::optional<CatalogEntry> entry =
       schema.find_catalog_entry({ObjectKind::kFunction}, name.get_stored_name());
@@ -282,7 +310,7 @@ void lower_function_call(const Expression& call, Schema& schema, const TokenCurs
   if (!entry && has_schema && !find_signatures(to_lower(name.name)).empty())
     restart_translation(cursor, {{{call.range.begin, call.token_index}, ""}});
   if (!entry) return;
-  Inliner inliner(*entry, schema);
+  Inliner inliner(*entry, schema, caller);
   std::vector<std::string> arguments;
   arguments.reserve(call.operands.size());
   for (const Expression& argument : call.operands) arguments.emplace_back(cursor.get_text(argument.range));
@@ -291,7 +319,9 @@ void lower_function_call(const Expression& call, Schema& schema, const TokenCurs
       call.is_distinct || !call.clauses.empty() || !call.ordering_terms.empty())
     return;
   // Otherwise a name that the query lacks could bind to a column of the caller.
-  const Volatility volatility = check_function_query(*entry, schema);
+  const std::string translation = check_function_query(*entry, schema, caller);
+  if (inliner.get_function().volatility == 'v' && !inliner.is_expression())
+    check_changing_tables(call, list_read_tables(translation, schema), changing_tables, cursor);
   accesses.push_back({entry->name, kExecute});
   if (call.is_table_function) lower_table_call(call, inliner, name.name, cursor);
   if (inliner.get_function().result_columns.size() > 1)
@@ -302,27 +332,31 @@ void lower_function_call(const Expression& call, Schema& schema, const TokenCurs
           call.token_index,
           "a window function, or an aggregate without a column, as an argument of this function",
           "Compute the argument in a subquery in FROM.");
-    // SQLite evaluates an uncorrelated subquery once for all rows.
-    if (may_repeat && (volatility != Volatility::kNone || inliner.has_volatile_argument()))
-      cursor.throw_unsupported(
-          call.token_index, "calling this function for each row, with a volatile query or argument,",
-          "Make its body one expression without an alias, which uses a volatile argument once.");
+    // Such a subquery must run once, whereas the function's query runs for each call.
+    if (inliner.has_volatile_argument() &&
+        has_part(call, [](const Expression& part) { return part.query != nullptr; }))
+      cursor.throw_unsupported(call.token_index,
+                               "a volatile call beside a subquery in the arguments of this function",
+                               "Compute the argument in a subquery in FROM.");
   }
-  restart_translation(cursor, {{call.range, inliner.format_value()}});
+  restart_translation(
+      cursor,
+      {{call.range, inliner.format_value(inliner.has_volatile_argument() ||
+                                         find_volatility(translation, schema) != Volatility::kNone)}});
 }
 
-Volatility check_function_query(const CatalogEntry& entry, Schema& schema) {
+std::string check_function_query(const CatalogEntry& entry, Schema& schema, const TextWithPath& caller) {
   const absl::Cleanup end_call = [] { --call_depth; };
   if (++call_depth > kMaxCallDepth) {
     throw SqlException(sqlstate::kFeatureNotSupported,
                        fmt::format("recursion, or over {} levels of calls, in function {} is not supported",
                                    kMaxCallDepth, quote_for_message(entry.name)));
   }
-  Inliner inliner(entry, schema);
+  Inliner inliner(entry, schema, caller);
   inliner.bind_arguments(std::vector<std::string>(inliner.get_function().parameters.size(), "NULL"));
   const std::string text = "SELECT * FROM " + inliner.format_rows("result");
   try {
-    return find_volatility(translate_statement(text, parse_statement(text), schema, {}).text, schema);
+    return translate_statement(text, parse_statement(text), schema, {}).text;
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
     error.position = 0;

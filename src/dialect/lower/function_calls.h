@@ -5,17 +5,21 @@
 #include "dialect/privilege.h"
 #include "dialect/schema.h"
 #include "dialect/signatures/volatility.h"
+#include "dialect/syntax/search_path.h"
 #include "dialect/syntax/syntax.h"
 
 namespace quorate::sql {
 
-// Restarts the translation if `call` is that of a user's function, or has the schema public. Otherwise it
-// returns. `may_repeat` tells whether the call can be evaluated for several rows.
-void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor, bool may_repeat,
-                         std::vector<RelationAccess>& accesses);
+// Names the rows of a function's query in the caller's statement.
+inline constexpr std::string_view kFunctionResultAlias = "quorate_result";
 
-// Translates a call of the function with NULL arguments. Throws SqlException if its query is invalid.
-// Returns the volatility of that query.
-Volatility check_function_query(const CatalogEntry& entry, Schema& schema);
+// Restarts the translation if `call` is that of a user's function, or has the schema public. Otherwise it
+// returns. The statement may already have changed `changing_tables` when the call runs.
+void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor,
+                         std::span<const std::string> changing_tables, std::vector<RelationAccess>& accesses);
+
+// Translates a call of the function with NULL arguments, under the path of `caller`. Throws SqlException if
+// its query is invalid. Returns the translation.
+std::string check_function_query(const CatalogEntry& entry, Schema& schema, const TextWithPath& caller = {});
 
 }  // namespace quorate::sql

@@ -4,40 +4,52 @@
 #include "dialect/lower/lowerings.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/syntax/lowering.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kChoicePrefix = "quorate_choice_";
 constexpr std::string_view kKeyPrefix = "quorate_key_";
+// Starts the name of a WITH query whose columns need their table's name, as those of OLD and NEW do.
+constexpr std::string_view kVersionPrefix = "quorate_choice_version_";
 
-// The values of an INSERT become a select list, which would allow these calls.
-void check_inserted_value(const Expression& value, const TokenCursor& cursor) {
+// The expressions of the clause `clause_name` move to a select list, which would allow these calls.
+void check_plain_value(const Expression& value, std::string_view clause_name, const TokenCursor& cursor) {
   if (value.window != nullptr)
     cursor.throw_error(value.token_index, sqlstate::kWindowingError,
-                       "window functions are not allowed in VALUES");
+                       fmt::format("window functions are not allowed in {}", clause_name));
   if (value.kind == ExpressionKind::kFunction) {
     const std::string name = to_lower(unquote_token(cursor.get_token(value.token_index)));
     const bool is_sqlite_scalar = (name == "min" || name == "max") && value.operands.size() > 1;
     if (has_signature_trait(name, kAggregate) && !is_sqlite_scalar)
       cursor.throw_error(value.token_index, sqlstate::kGroupingError,
-                         "aggregate functions are not allowed in VALUES");
+                         fmt::format("aggregate functions are not allowed in {}", clause_name));
     if (has_signature_trait(name, kReturnsRows))
-      cursor.throw_unsupported(value.token_index, "a set-returning function in the VALUES of MERGE");
+      cursor.throw_unsupported(value.token_index, fmt::format("a set-returning function in {}", clause_name));
   }
-  for (const Expression& operand : value.operands) check_inserted_value(operand, cursor);
+  for (const auto* parts : {&value.operands, &value.clauses}) {
+    for (const Expression& part : *parts) check_plain_value(part, clause_name, cursor);
+  }
 }
 
 // For each kind of match, one WITH query has the source's columns, the target's key and the number of the
 // clause that applies. All of them run before the first write.
 class MergeLowering {
  public:
-  MergeLowering(const Write& write, const Source& target, const TokenCursor& cursor)
+  MergeLowering(const Write& write, const Source& source_table, const Source& target,
+                const TokenCursor& cursor)
       : write_(write),
         target_(target),
         cursor_(cursor),
         source_(cursor.get_text(write.block.source_range)),
         target_text_(cursor.get_text({write.first_token_index + 2, write.block.source_range.begin - 1})) {
+    returns_source_ =
+        std::ranges::any_of(write.block.items,
+                            [](const ResultItem& item) { return !item.expression && !item.name; }) ||
+        returns_name(source_table.name) ||
+        std::ranges::any_of(source_table.columns,
+                            [&](const ResolvedColumn& column) { return returns_name(column.name); });
     const TableReference& source = write.block.tables.front();
     source_name_ =
         quote_identifier(source.get_visible_name().empty() ? "quorate_source" : source.get_visible_name());
@@ -54,27 +66,24 @@ class MergeLowering {
   std::string format_statement() {
     for (const MergeMatch match : {MergeMatch::kBoth, MergeMatch::kSourceOnly, MergeMatch::kTargetOnly})
       add_choice(match);
-    std::vector<std::string> writes;
+    std::vector<size_t> indexes;
     // A deletion or an update may free a unique value for a later action.
     for (const MergeAction action : {MergeAction::kDelete, MergeAction::kUpdate, MergeAction::kInsert}) {
       for (size_t index = 0; index < write_.merge_clauses.size(); ++index) {
-        if (write_.merge_clauses[index].action == action)
-          writes.push_back(format_write(index) + format_returning(action));
+        if (write_.merge_clauses[index].action == action) indexes.push_back(index);
       }
     }
-    if (writes.empty())
-      writes.push_back(
-          fmt::format("DELETE FROM {} WHERE false{}", target_text_, format_returning(MergeAction::kDelete)));
+    if (indexes.empty()) indexes.push_back(0);
     std::string statement;
     if (write_.block.items.empty()) {
-      statement = std::move(writes.back());
-      writes.pop_back();
+      statement = format_write(indexes.back());
+      indexes.pop_back();
     }
-    for (size_t index = 0; index < writes.size(); ++index) {
-      common_tables_.push_back(fmt::format("quorate_write_{} AS ({})", index, writes[index]));
-      if (!write_.block.items.empty())
-        statement += fmt::format("{}SELECT * FROM quorate_write_{}", index == 0 ? "" : " UNION ALL ", index);
+    for (const size_t index : indexes) {
+      const std::string query = add_write(index);
+      if (!write_.block.items.empty()) statement += (statement.empty() ? "" : " UNION ALL ") + query;
     }
+    std::ranges::move(result_tables_, std::back_inserter(common_tables_));
     return fmt::format("{} {} {}", write_.common_tables.empty() ? "WITH" : ",",
                        fmt::join(common_tables_, ", "), statement);
   }
@@ -89,10 +98,10 @@ class MergeLowering {
     for (size_t index = 0; index < write_.merge_clauses.size(); ++index) {
       const MergeClause& clause = write_.merge_clauses[index];
       if (clause.match != match) continue;
-      cases +=
-          fmt::format(" WHEN {} THEN {}",
-                      clause.condition_range.is_empty() ? "true" : cursor_.get_text(clause.condition_range),
-                      clause.action == MergeAction::kNothing ? -1 : static_cast<int>(index));
+      if (clause.condition) check_plain_value(*clause.condition, "MERGE WHEN conditions", cursor_);
+      cases += fmt::format(" WHEN {} THEN {}",
+                           clause.condition ? cursor_.get_text(clause.condition->range) : "true",
+                           clause.action == MergeAction::kNothing ? -1 : static_cast<int>(index));
     }
     if (cases.empty()) return;
     std::string items = match == MergeMatch::kTargetOnly ? "" : source_name_ + ".*, ";
@@ -113,6 +122,11 @@ class MergeLowering {
           R"(quorate_clause >= 0) AS quorate_rows WHERE "?check_merged_row"(quorate_count))",
           fmt::join(key_names_, ", "), query);
     }
+    if (match == MergeMatch::kSourceOnly && returns_source_)
+      query = fmt::format(
+          "SELECT *, row_number() OVER (PARTITION BY quorate_clause) AS quorate_position FROM ({} OFFSET 0) "
+          "AS quorate_rows",
+          query);
     common_tables_.push_back(fmt::format("{} AS MATERIALIZED ({})", format_choice_name(match), query));
   }
 
@@ -120,7 +134,10 @@ class MergeLowering {
     const MergeClause& clause = write_.merge_clauses[index];
     const std::string rows = fmt::format("{} AS {} WHERE quorate_clause = {}",
                                          format_choice_name(clause.match), source_name_, index);
-    if (clause.action == MergeAction::kInsert) return format_insert(clause, rows);
+    if (clause.action == MergeAction::kNothing)
+      return fmt::format("DELETE FROM {} WHERE false", target_text_);
+    if (clause.action == MergeAction::kInsert)
+      return format_insert(clause, returns_source_ ? rows + " ORDER BY quorate_position" : rows);
     const std::string head =
         clause.action == MergeAction::kDelete
             ? "DELETE FROM " + target_text_
@@ -147,7 +164,7 @@ class MergeLowering {
     std::vector<std::string_view> values;
     for (size_t index = 0; index < names.size(); ++index) {
       if (clause.values[index].kind == ExpressionKind::kDefault) continue;
-      check_inserted_value(clause.values[index], cursor_);
+      check_plain_value(clause.values[index], "VALUES", cursor_);
       columns.push_back(names[index]);
       values.push_back(cursor_.get_text(clause.values[index].range));
     }
@@ -158,34 +175,89 @@ class MergeLowering {
                        rows);
   }
 
-  std::string format_returning(MergeAction action) const {
+  TokenRange get_returning_range() const {
     const std::vector<ResultItem>& items = write_.block.items;
-    if (items.empty()) return "";
-    const TokenRange range{items.front().range.begin, items.back().range.end};
+    return items.empty() ? TokenRange() : TokenRange{items.front().range.begin, items.back().range.end};
+  }
+
+  bool returns_name(std::string_view name) const {
+    return has_name(cursor_.get_text(get_returning_range()), name);
+  }
+
+  std::string format_returned_items(MergeAction action) const {
+    const TokenRange range = get_returning_range();
     std::vector<SourceEdit> edits;
     for (uint32_t index = range.begin; index < range.end; ++index) {
-      const Token& token = cursor_.get_token(index);
-      const bool is_star = token.is("*") && cursor_.get_token(index - 1).is_any({"RETURNING", ","});
-      const bool reads_source = cursor_.get_token(index + 1).is(".") &&
-                                equals_ignoring_case(quote_identifier(unquote_token(token)), source_name_);
-      if (is_star || (reads_source && (action != MergeAction::kUpdate || has_target_only_update())))
-        cursor_.throw_unsupported(index, "a column of the source in this RETURNING clause of MERGE",
-                                  "List the target's columns.");
-      if (token.is("merge_action") && cursor_.get_token(index + 1).is("(") &&
+      if (cursor_.get_token(index).is("merge_action") && cursor_.get_token(index + 1).is("(") &&
           cursor_.get_token(index + 2).is(")"))
         edits.push_back({{index, index + 3},
                          fmt::format(R"("?merge_action"('{}'))", kActionNames[static_cast<size_t>(action)])});
     }
-    return " RETURNING " + apply_edits(cursor_, range, std::move(edits));
+    return apply_edits(cursor_, range, std::move(edits));
   }
 
-  bool has_target_only_update() const {
-    return std::ranges::any_of(write_.merge_clauses, [](const MergeClause& clause) {
-      return clause.match == MergeMatch::kTargetOnly && clause.action == MergeAction::kUpdate;
-    });
+  // Adds the WITH query of the clause `index`. Returns the query of its part of the result.
+  std::string add_write(size_t index) {
+    const MergeClause& clause = write_.merge_clauses[index];
+    const std::string name = fmt::format("quorate_write_{}", index);
+    const std::string items = format_returned_items(clause.action);
+    if (returns_source_) return fmt::format("SELECT {} FROM {}", items, add_write_with_rows(index, name));
+    common_tables_.push_back(
+        fmt::format("{} AS ({}{}{})", name, format_write(index), items.empty() ? "" : " RETURNING ", items));
+    return "SELECT * FROM " + name;
   }
 
-  static constexpr std::array kActionNames = {"DELETE", "UPDATE", "INSERT"};
+  // The write returns whole rows, which are then joined with those of the source: by their old keys, or for
+  // an insert by their order. Returns that join, in which each table has the name that RETURNING knows.
+  std::string add_write_with_rows(size_t index, const std::string& name) {
+    for (const ResultItem& item : write_.block.items) {
+      if (item.expression) check_plain_value(*item.expression, "RETURNING", cursor_);
+    }
+    const MergeMatch match = write_.merge_clauses[index].match;
+    std::vector<std::string> returned_values;
+    const auto add_value = [&](std::string_view row, const std::string& column, const std::string& alias) {
+      returned_values.push_back(fmt::format("{}.{} AS c{}", quote_identifier(row), quote_identifier(column),
+                                            returned_values.size()));
+      return fmt::format("c{} AS {}, ", returned_values.size() - 1, quote_identifier(alias));
+    };
+    std::string tables =
+        match == MergeMatch::kTargetOnly ? source_ : format_choice_name(match) + " AS " + source_name_;
+    std::vector<std::string> queries;
+    const std::string target_name = quote_identifier(target_.name);
+    for (const std::string& row : {target_.name, std::string("old"), std::string("new")}) {
+      const bool is_target = queries.empty();
+      if (!is_target && (!returns_name(row) || row == target_.name || quote_identifier(row) == source_name_))
+        continue;
+      std::string columns;
+      std::string condition = fmt::format("{}.quorate_position = {}.quorate_position", quote_identifier(row),
+                                          is_target ? source_name_ : target_name);
+      for (const ResolvedColumn& column : target_.columns)
+        columns += add_value(row, column.name, column.name);
+      if (is_target && match == MergeMatch::kBoth) {
+        condition = "true";
+        for (size_t key_index = 0; const std::string& key : list_row_keys(target_, "MERGE")) {
+          columns += add_value("old", key, key_names_[key_index]);
+          condition +=
+              fmt::format(" AND {0}.{2} = {1}.{2}", target_name, source_name_, key_names_[key_index++]);
+        }
+      }
+      const std::string query_name =
+          fmt::format("{}{}_{}", is_target ? kChoicePrefix : kVersionPrefix, name, queries.size());
+      queries.push_back(fmt::format("{} AS (SELECT {}row_number() OVER () AS quorate_position FROM {})",
+                                    query_name, columns, name));
+      const bool lacks_source = is_target && match == MergeMatch::kTargetOnly;
+      tables += fmt::format(" {}JOIN {} AS {} ON {}", lacks_source ? "RIGHT " : "", query_name,
+                            quote_identifier(row), lacks_source ? "false" : condition);
+    }
+    common_tables_.push_back(
+        fmt::format("{} AS ({} RETURNING {})", name, format_write(index), fmt::join(returned_values, ", ")));
+    std::ranges::move(queries, std::back_inserter(result_tables_));
+    return match == MergeMatch::kTargetOnly ? tables
+                                            : fmt::format("{} WHERE quorate_clause = {}", tables, index);
+  }
+
+  // By MergeAction. A clause that does nothing returns no row.
+  static constexpr std::array kActionNames = {"DELETE", "UPDATE", "INSERT", ""};
 
   const Write& write_;
   const Source& target_;
@@ -196,6 +268,9 @@ class MergeLowering {
   std::vector<std::string> keys_;
   std::vector<std::string> key_names_;
   std::vector<std::string> common_tables_;
+  std::vector<std::string>
+      result_tables_;            // They follow all writes, so that they need no steps of their own.
+  bool returns_source_ = false;  // RETURNING may read a column of the source.
 };
 
 }  // namespace
@@ -204,15 +279,17 @@ void hide_merge_columns(std::string_view table_name, ResolvedColumns& columns) {
   if (!table_name.starts_with(kChoicePrefix)) return;
   for (ResolvedColumn& column : columns) {
     column.is_hidden |= column.name.starts_with(kKeyPrefix) || column.name == "quorate_clause" ||
-                        column.name == "quorate_count";
+                        column.name == "quorate_count" || column.name == "quorate_position";
+    column.is_merged |= table_name.starts_with(kVersionPrefix);
   }
 }
 
-void lower_merge(const Write& write, const Source& target, const TokenCursor& cursor) {
+void lower_merge(const Write& write, const Source& source, const Source& target, const TokenCursor& cursor) {
   if (std::ranges::any_of(write.common_tables, &CommonTable::is_recursive))
     cursor.throw_error(write.first_token_index, sqlstate::kSyntaxError,
                        "WITH RECURSIVE is not supported for MERGE statement");
-  restart_translation(cursor, {{write.block.range, MergeLowering(write, target, cursor).format_statement()}});
+  restart_translation(cursor,
+                      {{write.block.range, MergeLowering(write, source, target, cursor).format_statement()}});
 }
 
 }  // namespace quorate::sql

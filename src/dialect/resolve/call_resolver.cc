@@ -4,6 +4,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/collations.h"
 #include "dialect/functions/locale_collations.h"
+#include "dialect/functions/numeric_formula.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/enum_calls.h"
 #include "dialect/lower/function_calls.h"
@@ -138,12 +139,6 @@ void check_collation_unused(const Expression& call, const std::string& name, con
                              R"(Add COLLATE "default".)");
 }
 
-// Whether `scope` or an enclosing one has a table other than a trigger's NEW and OLD.
-bool iterates_over_rows(const Scope& scope) {
-  return !std::ranges::all_of(scope.sources, &Source::needs_qualifier) ||
-         (scope.parent != nullptr && iterates_over_rows(*scope.parent));
-}
-
 // Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
 bool accepts_scale_argument(const Expression& call, const Signature& signature) {
   return (signature.sql == "quorate_numeric_sum" || signature.sql == "quorate_numeric_avg") &&
@@ -166,12 +161,19 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   const std::optional<ProgressSnapshot> snapshot =
       may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
   const CallCounts earlier_counts = call_counts_;
+  const size_t earlier_reference_count = scope.progress.reference_count;
   const size_t earlier_set_call_count = scope.progress.set_call_token_indexes.size();
   for (Expression& argument : call.operands) resolve_expression(argument, scope);
   if (call.kind == ExpressionKind::kFunction &&
       (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty()))
-    lower_function_call(call, context_.schema, cursor_, iterates_over_rows(scope), context_.accesses);
+    lower_function_call(call, context_.schema, cursor_, changing_tables_, context_.accesses);
+  const size_t reference_count = scope.progress.reference_count;
   resolve_aggregate_ordering(call, scope);
+  if (name.starts_with("?percentile") && reference_count != earlier_reference_count &&
+      scope.progress.reference_count == reference_count)
+    cursor_.throw_error(
+        call.token_index, sqlstate::kGroupingError,
+        "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
   if (name == "grouping" &&
       (scope.block == nullptr || !scope.progress.is_after_grouping() || scope.block->terms.empty()))
     cursor_.throw_error(call.token_index, sqlstate::kGroupingError,
@@ -371,6 +373,13 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
                                                                         : signature.local_sql);
   if (!signature.ascii_sql.empty() && has_c_collation) sql = signature.ascii_sql;
   if (sql == kPrefixedName) sql += name;
+  if (accepts_scale_argument(call, signature) && !call.operands.front().type.is_stored_form) {
+    const TokenRange range = call.operands.front().range;
+    if (std::string arguments = fuse_numeric_operations(rewriter_.render_range(range)); !arguments.empty()) {
+      rewriter_.overwrite_range(range, std::move(arguments));
+      sql += "_of_formula";
+    }
+  }
   // PostgreSQL puts each such element on a line of its own.
   if (name == "json_agg" && has_composite_argument) sql = "quorate_json_line_agg";
   if (signature.has_trait(kReturnsRows)) {

@@ -3,11 +3,13 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/enums.h"
+#include "dialect/functions/locale_collations.h"
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/syntax/statement.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/record.h"
 
 namespace quorate::sql {
 namespace {
@@ -17,12 +19,13 @@ std::string format_record(std::span<Expression* const> fields, std::span<const s
                           Coercer& coercer, Rewriter& rewriter) {
   std::vector<std::string> arguments;
   for (size_t index = 0; index < fields.size(); ++index) {
+    const int64_t locale_code = get_locale_code(fields[index]->type.collation);
     const Type type = prepare_typed_value(*fields[index], coercer);
     std::string value = rewriter.render_range(fields[index]->range);
     if (is_enum_type(type))
       value = fmt::format("{}({}, '{}')", kOrderedLabelFunction, value, format_enum_name(type));
-    arguments.push_back(
-        fmt::format("{}, {}, {}", quote_literal(names[index]), static_cast<uint32_t>(type), value));
+    arguments.push_back(fmt::format("{}, {}, {}", quote_literal(names[index]),
+                                    static_cast<uint32_t>(type) | locale_code << kFieldLocaleShift, value));
   }
   return fmt::format("quorate_record({})", fmt::join(arguments, ", "));
 }

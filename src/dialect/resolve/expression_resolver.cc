@@ -3,8 +3,10 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/domains.h"
 #include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/domain_casts.h"
 #include "dialect/resolve/folding.h"
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
@@ -46,9 +48,8 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
       coercer_(cursor_, rewriter_, context.schema, context.parameters, context.typing) {
-  cursor_.set_enum_lookup([&context](const std::string& name) {
-    const std::optional<CatalogEntry> entry = context.schema.find_catalog_entry({ObjectKind::kEnum}, name);
-    return entry ? static_cast<Type>(entry->oid) : Type::kUnknown;
+  cursor_.set_type_lookup([&context](const std::string& name, bool is_array) {
+    return find_user_type(context.schema, name, is_array);
   });
   if (has_strict_typing()) lower_string_forms(cursor_);
   parser_.allow_keyword_names();
@@ -217,6 +218,7 @@ void Resolver::refer_to_column(Expression& reference, const ColumnMatch& match) 
   reference.folding = match.column->folding;
   reference.identity = match.column->get_identity();
   expansion_.add_copy(match.column->expansion);
+  if (match.column->access) context_.accesses.push_back(*match.column->access);
   BlockProgress& progress = match.scope->progress;
   ++progress.reference_count;
   if (progress.is_after_grouping())
@@ -258,6 +260,14 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
   if (!is_ctid && !Token{.text = name}.is_any({"rowid", "oid", "_rowid_"})) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedColumn,
                         fmt::format("column {} does not exist", quote_for_message(name)));
+  }
+  // The rowid may be the key of any of these tables.
+  for (const Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
+    for (const Source& table : owner->sources) {
+      for (const ResolvedColumn& column : table.columns) {
+        if (column.access && column.is_key) context_.accesses.push_back(*column.access);
+      }
+    }
   }
   if (is_ctid) return resolve_row_position(expression, source, scope);
   if (source != nullptr && !source->sql_name.empty())
@@ -312,6 +322,7 @@ bool Resolver::is_sqlite_cast(const Expression& cast) const {
 
 void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   Expression& operand = expression.operands.front();
+  lower_domain_cast(expression, context_.schema, cursor_);
   const DeclaredType target = expression.type.declared;
   if (Expression& inner = skip_parentheses(operand); inner.kind == ExpressionKind::kArray)
     inner.type.declared = target;

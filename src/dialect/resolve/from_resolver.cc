@@ -77,6 +77,12 @@ void defer_column_casts(const Query& query, Source& source, const QueryBlock& ou
   }
 }
 
+bool is_recursive_reference(const std::string& name, const Scope& scope) {
+  const auto entry = scope.common_tables.find(to_lower(name));
+  if (entry != scope.common_tables.end()) return entry->second.is_resolving && entry->second.columns;
+  return scope.parent != nullptr && is_recursive_reference(name, *scope.parent);
+}
+
 // The one source that an alias makes of a join's.
 Source merge_sources(std::span<const Source> sources, std::string alias) {
   Source merged{std::move(alias)};
@@ -88,7 +94,8 @@ Source merge_sources(std::span<const Source> sources, std::string alias) {
                                 .expansion = column.expansion,
                                 .substitute = source.format_reference(column),
                                 .is_beside_effect = column.is_beside_effect,
-                                .folding = column.folding});
+                                .folding = column.folding,
+                                .access = column.access});
     }
   }
   return merged;
@@ -98,6 +105,7 @@ Source merge_sources(std::span<const Source> sources, std::string alias) {
 
 void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Scope& scope) {
   for (CommonTable& table : tables) {
+    if (table.write != nullptr) changing_tables_.push_back(table.write->target.name);
     CommonTableState state{&table};
     // In SQLite it would hide the other table from itself, from earlier common tables and from public.name.
     if (is_stored_ || context_.schema.find_table(table.name) != nullptr ||
@@ -184,8 +192,11 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
       scope.hidden_names.push_back(member.get_sql_name());
     scope.sources.resize(first_index);
   } else if (table.query != nullptr) {
-    source.columns = table.is_lateral ? resolve_lateral_query(table, scope)
-                                      : resolve_query(*table.query, *scope.parent, {.is_table = true});
+    if (table.is_lateral) {
+      resolve_lateral_query(table, source, scope);
+    } else {
+      source.columns = resolve_query(*table.query, *scope.parent, {.is_table = true});
+    }
     if (source.name.empty()) source.name = fmt::format("quorate_query_{}", table.query->range.begin);
   } else if (!table.row_type_name.empty()) {
     lower_populated_record(table);
@@ -194,6 +205,8 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
   } else {
     source.columns = resolve_table_name(table, scope);
     source.qualified_name = get_qualified_name(table, scope);
+    source.is_recursive_reference =
+        has_strict_typing() && table.schema.empty() && is_recursive_reference(table.name, scope);
     const Table* definition =
         scope.has_common_table(table.name) ? nullptr : context_.schema.find_table(table.name);
     source.has_rowid = definition != nullptr && definition->view_sql.empty() && table.arguments.empty() &&
@@ -213,6 +226,12 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
     defer_column_casts(*table.query, source, *scope.block, cursor_, rewriter_);
   has_renamed_columns_ |= !table.column_names.empty();
   rename_columns(source, table.column_names);
+  // resolve_join places the condition of a join's right side.
+  if (!source.join_condition.empty() && cursor_.get_token(table.query->range.begin - 3).is(",")) {
+    const TokenRange range = table.query->range;
+    rewriter_.wrap_range({range.begin - 1, range.end + 1}, "",
+                         " ON " + std::exchange(source.join_condition, {}));
+  }
   scope.sources.push_back(std::move(source));
 }
 
@@ -229,7 +248,7 @@ std::string Resolver::get_qualified_name(const TableReference& table, const Scop
 // stored query names each table by an alias, which renaming the table leaves alone.
 void Resolver::write_alias(const TableReference& table, Source& source, const Scope& scope) {
   const TokenRange range = table.alias_range;
-  if (range.end == 0) return;  // The operand of "IN table" takes no alias.
+  if (range.end == 0) return;  // The operand of "IN table" takes no alias, nor does an inlined subquery.
   if (scope.has_sql_name(source.name)) source.sql_name = make_unique_name(source.name, range.end);
   const std::string alias = " AS " + quote_identifier(source.get_sql_name());
   if (!table.alias.empty()) {
@@ -273,12 +292,25 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
   }
   const Table& definition = get_table(table);
   restore_changed_rows(table, definition);
-  context_.accesses.push_back({definition.name, kSelect});
+  context_.accesses.push_back({definition.name, kSelect, definition.has_column_grants ? kAnyColumn : ""});
+  if (!is_stored_) check_populated(definition);
   const Volatility volatility = find_volatility(definition.view_sql, context_.schema);
   record_volatile_call(volatility, table.name_range.begin, scope);
   ResolvedColumns columns = get_columns(definition);
   for (ResolvedColumn& column : columns) column.is_beside_effect = volatility == Volatility::kEffect;
   return columns;
+}
+
+void Resolver::check_populated(const Table& table) {
+  std::vector<const Table*> tables = list_read_tables(table.view_sql, context_.schema);
+  tables.push_back(&table);
+  const auto empty = std::ranges::find(tables, false, &Table::is_populated);
+  if (empty == tables.end() || cursor_.get_token(cursor_.get_token_count() - 2).is("NO"))
+    return;  // WITH NO DATA
+  throw SqlException(Error{.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+                           .message = fmt::format("materialized view {} has not been populated",
+                                                  quote_for_message((*empty)->name)),
+                           .hint = "Use the REFRESH MATERIALIZED VIEW command."});
 }
 
 const Table& Resolver::get_table(const TableReference& table) {
@@ -317,6 +349,7 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
     }
     columns[index].sql_name = column.sql_name;
     columns[index].name = column.name;
+    if (table.has_column_grants) columns[index].access = {table.name, kSelect, column.name};
   }
   return columns;
 }

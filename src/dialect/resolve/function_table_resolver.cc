@@ -1,35 +1,19 @@
-// Resolves functions and LATERAL subqueries in FROM. Both become a scan of kFunctionTableName, whose argument
-// SQLite evaluates for each row of the tables that it refers to.
+// Resolves functions in FROM. They become a scan of kFunctionTableName, whose argument SQLite evaluates for
+// each row of the tables that it refers to.
 #include <fmt/format.h>
 
 #include "dialect/catalog/enums.h"
 #include "dialect/functions/row_functions.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/resolve/scan_columns.h"
 #include "dialect/syntax/statement.h"
 
 namespace quorate::sql {
-namespace {
-
-// Gives the first `value_count` of `columns` the names that they have in the scan, and any other that of the
-// ordinality.
-void name_scan_columns(ResolvedColumns& columns, size_t value_count, uint32_t token_index,
-                       const TokenCursor& cursor) {
-  if (value_count > kMaxFunctionColumnCount)
-    cursor.throw_unsupported(
-        token_index,
-        fmt::format("a function or LATERAL subquery in FROM with over {} columns", kMaxFunctionColumnCount));
-  for (size_t index = 0; index < columns.size(); ++index) {
-    columns[index].sql_name = format_function_column(index < value_count ? index + 1 : 0);
-    columns[index].folding = Folding::kNone;
-  }
-}
-
-}  // namespace
 
 ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Scope& scope) {
   const size_t earlier_reference_count = scope.progress.reference_count;
-  const size_t earlier_effect_count = call_counts_.effect_count;
+  const CallCounts earlier_counts = call_counts_;
   ResolvedColumns columns;
   std::vector<std::string> calls;
   bool has_named_columns = false;
@@ -63,12 +47,14 @@ ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Sc
   name_scan_columns(columns, value_count, table.name_range.begin, cursor_);
   std::string sql = fmt::format("{}(quorate_pack({}))", kFunctionTableName, fmt::join(calls, ", "));
   // SQLite can materialize a subquery once and index it, whereas it calls a function again for each outer
-  // row.
-  if (scope.progress.reference_count == earlier_reference_count) {
+  // row. A volatile call that has moved here from the select list must run for each.
+  const bool must_repeat = table.alias.starts_with(kSetAliasPrefix) && !scope.sources.empty() &&
+                           call_counts_.volatile_count != earlier_counts.volatile_count;
+  if (scope.progress.reference_count == earlier_reference_count && !must_repeat) {
     std::vector<std::string> names;
     std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
     sql = fmt::format("(SELECT {} FROM {} LIMIT -1 OFFSET 0)", fmt::join(names, ", "), sql);
-  } else if (call_counts_.effect_count != earlier_effect_count) {
+  } else if (call_counts_.effect_count != earlier_counts.effect_count) {
     refuse_effect(table.name_range.begin, "in an item of FROM that refers to an earlier one");
   }
   rewriter_.overwrite_range(table.name_range, std::move(sql));
@@ -102,25 +88,6 @@ void Resolver::lower_populated_record(const TableReference& table) {
   lower_populated_call(
       table, fmt::format(" AS {} ({})", quote_identifier(table.get_visible_name()), fmt::join(columns, ", ")),
       cursor_);
-}
-
-ResolvedColumns Resolver::resolve_lateral_query(TableReference& table, const Scope& scope) {
-  const size_t earlier_reference_count = scope.progress.reference_count;
-  const size_t earlier_effect_count = call_counts_.effect_count;
-  ResolvedColumns columns = resolve_query(*table.query, scope, {.is_table = true});
-  if (scope.progress.reference_count == earlier_reference_count) return columns;
-  if (call_counts_.effect_count != earlier_effect_count)
-    refuse_effect(table.query->range.begin, "in an item of FROM that refers to an earlier one");
-  std::vector<std::string> names;
-  std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
-  const TokenRange range = table.query->range;
-  name_scan_columns(columns, columns.size(), range.begin, cursor_);
-  rewriter_.wrap_range({range.begin - 1, range.end}, std::string(kFunctionTableName), "");
-  rewriter_.wrap_range(range,
-                       fmt::format("quorate_pack({}, 'packed_rows', 1, (SELECT quorate_pack_rows({}) FROM (",
-                                   columns.size(), quote_identifiers(names)),
-                       ")))");
-  return columns;
 }
 
 }  // namespace quorate::sql

@@ -10,15 +10,16 @@ namespace {
 
 void allow_nulls(std::span<Source> sources) {
   for (Source& source : sources) {
+    if (source.is_recursive_reference)
+      throw SqlException(sqlstate::kInvalidRecursion,
+                         fmt::format("recursive reference to query {} must not appear within an outer join",
+                                     quote_for_message(source.name)));
     source.is_null_extended = true;
+    if (source.presence_test.empty()) source.presence_test = source.format_presence_test();
     for (ResolvedColumn& column : source.columns) {
-      if (column.type.is_not_null && source.presence_test.empty())
-        source.presence_test = source.format_reference(column) + " IS NOT NULL";
       column.type.is_not_null = false;
       column.folding = Folding::kNone;
     }
-    if (source.presence_test.empty() && source.has_rowid)
-      source.presence_test = quote_identifier(source.get_sql_name()) + "._rowid_ IS NOT NULL";
   }
 }
 
@@ -69,9 +70,19 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
   }
   Source merged;
   std::vector<std::string> equalities;
+  if (const std::string condition = std::exchange(right.back().join_condition, {}); !condition.empty()) {
+    if (join.condition) {
+      rewriter_.wrap_range(join.condition->range, "(" + condition + ") AND (", ")");
+    } else {
+      equalities.push_back("(" + condition + ")");
+    }
+  }
   for (const std::string& name : join.is_natural ? list_common_names(left, right) : join.using_columns) {
     const JoinColumns inputs = {take_join_column(left, name), take_join_column(right, name)};
-    for (const ColumnMatch& input : inputs) check_filtered_column(*input.column, join.range.begin);
+    for (const ColumnMatch& input : inputs) {
+      check_filtered_column(*input.column, join.range.begin);
+      if (input.column->access) context_.accesses.push_back(*input.column->access);
+    }
     merged.columns.push_back(merge_join_columns(join, inputs));
     const std::array<Expression*, 2> operands = make_join_operands(inputs);
     const std::string range = format_integer_range(*operands[0], *operands[1]);
@@ -88,7 +99,8 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
   rewriter_.wrap_range({join.range.begin + 1, join.range.end}, "",
                        fmt::format(" ON {}", fmt::join(equalities, " AND ")));
   // The merged columns come first in *.
-  scope.sources.insert(scope.sources.begin() + static_cast<ptrdiff_t>(left_index), std::move(merged));
+  if (!merged.columns.empty())
+    scope.sources.insert(scope.sources.begin() + static_cast<ptrdiff_t>(left_index), std::move(merged));
 }
 
 std::array<Expression*, 2> Resolver::make_join_operands(const JoinColumns& inputs) {

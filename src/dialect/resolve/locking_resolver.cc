@@ -98,7 +98,7 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
       cursor_.throw_unsupported(clause->token_index, "FOR UPDATE or FOR SHARE of a view",
                                 "Lock the rows of its table.");
     }
-    context_.accesses.push_back({definition->name, kUpdate});
+    context_.accesses.push_back({definition->name, kUpdate, kAnyColumn});
     locked_tables.push_back({to_lower(definition->name), clause->mode, clause->wait,
                              format_row_key(*scope.find_source(item.get_name()), *definition),
                              context_.schema.find_table_oid(definition->name)});

@@ -81,6 +81,7 @@ Type prepare_array_element(Expression& element, Coercer& coercer, const TokenCur
 Type prepare_typed_value(Expression& value, Coercer& coercer) {
   coercer.refuse_untyped_parameter(value);
   coercer.suggest_type(value, {kText});
+  if (is_object_name_type(value.get_type())) coercer.cast_to(value, {kText});
   coercer.restore_padding(value);
   coercer.widen_numeric(value);
   return value.type.is_untyped() ? kUnknown : value.get_type();

@@ -178,6 +178,9 @@ void Resolver::resolve_in_query(Expression& expression, const Scope& scope) {
     coercer_.expose_to_sqlite(*field, RequiredDigits::kAllInText);
   Scope table_scope{.parent = &scope};
   resolve_tables(expression.query->blocks.front(), table_scope);
+  for (const ResolvedColumn& column : table_scope.sources.front().columns) {
+    if (column.access) context_.accesses.push_back(*column.access);
+  }
 }
 
 void Resolver::resolve_in_array(Expression& expression, const Scope& scope) {

@@ -135,6 +135,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   if (last.keeps_ties)
     cursor_.throw_unsupported(last.range.begin, "WITH TIES after VALUES", "Use a subquery.");
   if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result);
+  if (use.inlined != nullptr) *use.inlined = split_plain_query(query, result);
   write_parts(result.parts, use.is_table || !result.locked_tables.empty() ? &result.columns : nullptr);
   resolve_limits(last, query_scope);
   const bool has_effect = call_counts_.effect_count != earlier_counts.effect_count || result.has_eager_effect;
@@ -161,7 +162,11 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   Scope scope{.parent = &outer, .block = &block};
   Clause& clause = scope.progress.clause;
   const size_t outer_volatile_count = call_counts_.volatile_count;
+  const auto count_parent_references = [&] { return outer.parent->progress.reference_count; };
+  const size_t parent_reference_count = count_parent_references();
   resolve_tables(block, scope);
+  const bool has_independent_tables =
+      !block.tables.empty() && count_parent_references() == parent_reference_count;
   const size_t earlier_volatile_count = call_counts_.volatile_count;
   clause = Clause::kWindow;
   for (Window& window : block.windows) resolve_window(window, scope);
@@ -254,6 +259,9 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
       query.blocks.size() == 1 && (block.tables.empty() || (is_grouped && keys.empty()));
   result.has_eager_effect |= scope.progress.has_eager_effect;
   result.add_row(scope.outputs);
+  if (has_independent_tables && !is_grouped && may_be_inlined(block) &&
+      scope.progress.window_call_count == 0 && scope.hidden_names.empty())
+    result.inlined_sources = std::move(scope.sources);
   return std::move(scope.outputs);
 }
 

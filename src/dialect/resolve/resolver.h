@@ -57,12 +57,22 @@ class Resolver {
   void render_text(Translation& translation) { rewriter_.render_text(translation); }
 
  private:
+  // The translated parts of a subquery that only joins, filters and computes, so that they can join its
+  // parent.
+  struct InlinedQuery {
+    std::string tables;
+    std::string condition;  // May be empty.
+    std::vector<std::string> table_names;
+    std::vector<std::string> values;  // By result column.
+  };
+
   // What the consumer of a query asks of it.
   struct QueryUse {
     std::vector<DeclaredType> suggested_types;  // For flexible result columns.
     bool is_table = false;                      // Its columns are referred to by name.
     CommonTableState* common_table = nullptr;   // The one that the query defines.
     bool is_existence_test = false;
+    std::optional<InlinedQuery>* inlined = nullptr;  // Receives the parts of a query that allows it.
   };
 
   // One SELECT or VALUES of a query's translation: a block, or a SELECT from a subquery of adjacent blocks.
@@ -95,6 +105,8 @@ class Resolver {
     std::optional<OrderedScan> ordered_scan;
     bool has_eager_effect = false;  // See BlockProgress.
     std::vector<LockedTable> locked_tables;
+    // Of a block that may be inlined: its tables.
+    std::optional<std::vector<Source>> inlined_sources;
 
     void add_row(const std::vector<OutputColumn>& outputs);
     bool skips_locked_rows() const;
@@ -189,7 +201,10 @@ class Resolver {
   // function_table_resolver.cc
   ResolvedColumns resolve_function_table(TableReference& table, const Scope& scope);
   [[noreturn]] void lower_populated_record(const TableReference& table);
-  ResolvedColumns resolve_lateral_query(TableReference& table, const Scope& scope);
+
+  // lateral_resolver.cc
+  void resolve_lateral_query(TableReference& table, Source& source, Scope& scope);
+  std::optional<InlinedQuery> split_plain_query(const Query& query, const QueryResult& result);
 
   // pairwise_comparison.cc
   bool has_mixed_pairs(std::span<Expression* const> operands) const;
@@ -321,6 +336,7 @@ class Resolver {
   ResolvedColumns resolve_table_name(TableReference& table, const Scope& scope);
   const Table& get_table(const TableReference& table);
   ResolvedColumns get_columns(const Table& table);
+  void check_populated(const Table& table);
 
   // join_resolver.cc
   void resolve_join(Join& join, Scope& scope);
@@ -349,6 +365,8 @@ class Resolver {
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
+  // Resolves the FROM or USING clause of `write` into `scope`, whose tables that clause cannot see.
+  void resolve_joined_tables(Write& write, Scope& scope);
   void resolve_conflict_targets(const Write& write, const Table& table);
   void resolve_inserted_rows(Write& write, const Table& table, const Scope& scope);
   bool is_insert_outdated(const Query& source, std::span<Expression* const> fields,
@@ -408,7 +426,9 @@ class Resolver {
   std::set<uint32_t> adapted_parameters_;
   std::deque<Expression> placeholders_;
   std::map<std::string, ChangedRows> changed_rows_;  // By the table's name in lower case.
-  std::vector<std::string> joined_values_;           // See patches/sqlite/returning-old-and-joined.patch.
+  // The tables that the statement may have changed by the time the current expression is evaluated.
+  std::vector<std::string> changing_tables_;
+  std::vector<std::string> joined_values_;  // See patches/sqlite/returning-old-and-joined.patch.
 };
 
 }  // namespace quorate::sql

@@ -17,6 +17,13 @@ std::string Source::format_reference(const ResolvedColumn& column) const {
          quote_identifier(column.sql_name.empty() ? column.name : column.sql_name);
 }
 
+std::string Source::format_presence_test() const {
+  for (const ResolvedColumn& column : columns) {
+    if (column.type.is_not_null) return format_reference(column) + " IS NOT NULL";
+  }
+  return has_rowid ? quote_identifier(get_sql_name()) + "._rowid_ IS NOT NULL" : "";
+}
+
 ColumnMatch find_source_column(std::span<const Source> sources, std::string_view table,
                                std::string_view name) {
   ColumnMatch match;

@@ -6,6 +6,7 @@
 
 #include <functional>
 
+#include "dialect/privilege.h"
 #include "dialect/resolve/expansion.h"
 #include "dialect/syntax/syntax.h"
 
@@ -24,6 +25,7 @@ struct ResolvedColumn {
   const ResolvedColumn* origin = nullptr;  // Of a column of USING: the input column that it always equals.
   bool is_beside_effect = false;  // Another column of its subquery or view has an effect for each row.
   Folding folding = Folding::kNone;
+  std::optional<RelationAccess> access;  // What a reference needs, if the table has grants on columns.
 
   bool has_other_sql_name() const { return !sql_name.empty() && sql_name != name; }
   size_t get_identity() const {
@@ -37,13 +39,15 @@ using ResolvedColumns = std::vector<ResolvedColumn>;
 struct Source {
   std::string name;
   ResolvedColumns columns;
-  bool needs_qualifier = false;   // True for `excluded`, `new` and `old`.
-  std::string sql_name;           // Its name in the translation, if that differs.
-  bool is_joined = false;         // An item of UPDATE's FROM clause, as RETURNING sees it.
-  bool is_null_extended = false;  // An outer join can replace its row with NULLs.
-  bool has_rowid = false;         // Set only for a table without a primary key.
-  std::string presence_test;      // If so, and if there is one: a condition that holds only for its own rows.
-  std::string qualified_name;     // "schema.name", if it is a table without an alias.
+  bool needs_qualifier = false;         // True for `excluded`, `new` and `old`.
+  std::string sql_name;                 // Its name in the translation, if that differs.
+  bool is_joined = false;               // An item of UPDATE's FROM clause, as RETURNING sees it.
+  bool is_null_extended = false;        // An outer join can replace its row with NULLs.
+  bool is_recursive_reference = false;  // To the common table that is being resolved.
+  bool has_rowid = false;               // Set only for a table without a primary key.
+  std::string presence_test;   // If so, and if there is one: a condition that holds only for its own rows.
+  std::string qualified_name;  // "schema.name", if it is a table without an alias.
+  std::string join_condition;  // Of an inlined LATERAL subquery: the translation of its WHERE clause.
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
   bool has_name(std::string_view qualifier) const {
@@ -53,6 +57,8 @@ struct Source {
 
   // An unambiguous reference to one of `columns` in the translation.
   std::string format_reference(const ResolvedColumn& column) const;
+  // A condition that holds for each of its rows, and not for a row of NULLs. Empty if there is none.
+  std::string format_presence_test() const;
 };
 
 // A result column of one query block.

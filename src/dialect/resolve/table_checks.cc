@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/sqlstate.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/parser.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -60,6 +64,34 @@ void check_key_types(const TableDefinition& table, const Constraint& key) {
   }
 }
 
+// SQLite accepts contradictory options, and two NOT NULL constraints of one name.
+void check_column_declarations(TokenCursor cursor, const TableDefinition& table) {
+  std::set<std::string> constraint_names;
+  for (const ColumnDefinition& column : table.columns) {
+    const bool is_serial =
+        !column.type_range.is_empty() &&
+        to_lower(cursor.get_token(column.type_range.begin).text).find("serial") != std::string::npos &&
+        is_integer_type(column.type.type);
+    const bool is_identity = !column.identity_range.is_empty();
+    const auto refuse = [&](const char* code, std::string_view cause) {
+      cursor.throw_error(column.type_range.begin - 1, code,
+                         fmt::format("{} for column {}", cause, quote_for_message(column.name)));
+    };
+    if (is_serial && is_identity) refuse(sqlstate::kSyntaxError, "both default and identity specified");
+    size_t name_count = 0;
+    cursor.set_index(column.type_range.end);
+    for (skip_terms_until(cursor, {",", "NULL"}); cursor.accept_token("NULL");
+         skip_terms_until(cursor, {",", "NULL"})) {
+      const uint32_t index = cursor.get_index() - 1;
+      if ((is_serial || is_identity) && !cursor.get_token(index - 1).is_any({"NOT", "SET"}))
+        refuse(sqlstate::kSyntaxError, "conflicting NULL/NOT NULL declarations");
+      if (cursor.get_token(index - 1).is("NOT") && cursor.get_token(index - 3).is("CONSTRAINT") &&
+          (!constraint_names.insert(fold_identifier(cursor.get_token(index - 2))).second || ++name_count > 1))
+        refuse(sqlstate::kDuplicateObject, "conflicting names of NOT NULL constraints");
+    }
+  }
+}
+
 }  // namespace
 
 void check_single_type(const TokenCursor& cursor, TokenRange type_range) {
@@ -81,6 +113,7 @@ void check_table_syntax(const TokenCursor& cursor, Rewriter& rewriter, const Tab
     check_key_types(table, constraint);
   }
   check_deferrable_clauses(cursor, rewriter, table);
+  check_column_declarations(cursor, table);
 }
 
 }  // namespace quorate::sql

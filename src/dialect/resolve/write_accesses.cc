@@ -39,11 +39,25 @@ void add_write_accesses(const Write& write, const Table& table, const TokenCurso
   const auto add_access = [&](bool is_needed, Privilege privilege) {
     if (is_needed) accesses.push_back({table.name, privilege});
   };
-  add_access(inserts, kInsert);
-  add_access(updates, kUpdate);
+  if (!write.merge_clauses.empty()) return;  // Its lowering has a write for each action.
   add_access(write.is_delete || replaces, kDelete);
   add_access(!inserts && !updates && !write.is_delete, kTruncate);
-  add_access(may_read_target(write, table, cursor), kSelect);
+  if (!table.has_column_grants) {
+    add_access(inserts, kInsert);
+    add_access(updates, kUpdate);
+    return add_access(may_read_target(write, table, cursor), kSelect);
+  }
+  // Each reference to a column adds its own access.
+  add_access(!write.constraint_targets.empty(), kSelect);
+  if (inserts) accesses.push_back({table.name, kInsert, kAnyColumn});
+  for (const std::string& name : write.columns) accesses.push_back({table.name, kInsert, name});
+  for (const TableColumn& column : table.columns) {
+    if (write.source != nullptr && write.columns.empty())
+      accesses.push_back({table.name, kInsert, column.name});
+  }
+  for (const Assignment& assignment : write.assignments) {
+    for (const std::string& name : assignment.columns) accesses.push_back({table.name, kUpdate, name});
+  }
 }
 
 }  // namespace quorate::sql

@@ -90,6 +90,36 @@ const TableColumn* find_target_column(const Table& table, const std::string& nam
   return column != table.columns.end() && !name.empty() ? &*column : nullptr;
 }
 
+// Whether `condition` implies that the column `name` equals a literal or a parameter.
+bool fixes_column(const Expression& condition, const std::string& name, const TokenCursor& cursor) {
+  const Expression& test = skip_parentheses(condition);
+  const Token& symbol = cursor.get_token(test.token_index);
+  if (test.kind == ExpressionKind::kLogical && symbol.is("AND"))
+    return std::ranges::any_of(
+        test.operands, [&](const Expression& operand) { return fixes_column(operand, name, cursor); });
+  if (test.kind != ExpressionKind::kComparison || !symbol.is("=")) return false;
+  const Expression& column = test.operands.front();
+  const Expression& cast = test.operands.back();
+  const ExpressionKind kind = (cast.kind == ExpressionKind::kCast ? cast.operands.front() : cast).kind;
+  return column.kind == ExpressionKind::kColumn &&
+         equals_ignoring_case(unquote_token(cursor.get_token(column.token_index)), name) &&
+         (kind == ExpressionKind::kLiteral || kind == ExpressionKind::kParameter);
+}
+
+// Whether the syntax of `write` shows that it changes at most one row of `table`, which may be null.
+bool changes_one_row(const Write& write, const Table* table, const TokenCursor& cursor) {
+  if (write.source != nullptr) {
+    const QueryBlock& block = write.source->blocks.front();
+    return write.source->blocks.size() == 1 && block.rows.size() <= 1 && block.tables.empty();
+  }
+  const QueryBlock& block = write.block;
+  if (table == nullptr || !block.tables.empty() || block.conditions.empty()) return write.has_default_values;
+  return std::ranges::any_of(table->columns, &TableColumn::is_key) &&
+         std::ranges::all_of(table->columns, [&](const TableColumn& column) {
+           return !column.is_key || fixes_column(block.conditions.front(), column.name, cursor);
+         });
+}
+
 bool is_star(const ResultItem& item) {
   return !item.expression;
 }
@@ -180,14 +210,23 @@ ResolvedColumns Resolver::resolve_data_statement(const Scope& outer) {
 ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   parser_.apply_lowerings();
   Scope statement_scope{.parent = &outer};
+  const bool is_single_row = changes_one_row(write, context_.schema.find_table(write.target.name), cursor_);
+  if (!is_single_row && !is_stored_) changing_tables_.push_back(write.target.name);
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
+  if (table.is_materialized)
+    cursor_.throw_error(write.target.name_range.begin, sqlstate::kWrongObjectType,
+                        "cannot change materialized view " + quote_for_message(table.name));
   add_write_accesses(write, table, cursor_, context_.accesses);
   Source target{write.target.get_visible_name(), get_columns(table)};
   target.qualified_name = get_qualified_name(write.target, {});
   if (write.target.alias.empty() && target.name != write.target.name) target.sql_name = write.target.name;
-  if (!write.merge_clauses.empty()) lower_merge(write, target, cursor_);
-  if (write.is_delete && !write.block.tables.empty()) lower_delete_using(write, target, cursor_);
+  if (!write.merge_clauses.empty() || (write.is_delete && !write.block.tables.empty())) {
+    Scope scope{.parent = &statement_scope, .sources = {target}};
+    resolve_joined_tables(write, scope);
+    write.is_delete ? lower_delete_using(write, target, cursor_)
+                    : lower_merge(write, scope.sources.back(), target, cursor_);
+  }
   // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.
   if (write.is_delete && !write.target.alias.empty() && !write.block.items.empty()) {
     rewriter_.erase_range(write.target.alias_range);
@@ -205,7 +244,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
     cursor_.throw_unsupported(write.target.name_range.begin, "DO UPDATE in a table named excluded",
                               "Give the table an alias.");
   if (write.has_upsert) scope.sources.push_back({"excluded", target.columns, true});
-  resolve_tables(write.block, scope);
+  resolve_joined_tables(write, scope);
   scope.progress.clause = Clause::kWhere;
   for (Expression& condition : write.block.conditions) resolve_condition(condition, scope, "WHERE");
   for (Expression& key : write.block.terms) {
@@ -216,9 +255,16 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   scope.progress.clause = Clause::kOther;
   resolve_limits(write.block, statement_scope);
   resolve_assignments(write.assignments, table, scope);
+  if (!is_stored_) changing_tables_.push_back(write.target.name);
   ResolvedColumns columns = resolve_returning(write, scope);
   skip_changed_rows(write, target);
   return columns;
+}
+
+void Resolver::resolve_joined_tables(Write& write, Scope& scope) {
+  if (has_strict_typing()) scope.first_visible_index = scope.sources.size();
+  resolve_tables(write.block, scope);
+  scope.first_visible_index = 0;
 }
 
 // Replaces each ON CONSTRAINT with the columns of the key that has that name in the catalog.

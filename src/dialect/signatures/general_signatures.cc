@@ -106,8 +106,10 @@ std::vector<Signature> list_general_signatures() {
       {"?element",
        {kInt8, kInt4},
        kRecord,
-       "quorate_record('x', 20, {0}, 'n', 23, {1})"},  // Of _pg_expandarray.
-      {"?named", {kCommon, kText}, kCommon, "({0})"},  // An inlined function, and its name.
+       "quorate_record('x', 20, {0}, 'n', 23, {1})"},     // Of _pg_expandarray.
+      {"?named", {kCommon, kText}, kCommon, "({0})"},     // An inlined function, and its name.
+      {"?repeat", {kCommon}, kCommon, "quorate_repeat"},  // See patches/sqlite/volatile-repeat.patch.
+      {"?check_domain", {kCommon, kBoolean, kText, kText}, kCommon, "quorate_check_domain"},
       {"?field", {kRecord, kText}, kInt8, "quorate_integer_field"},
       {.names = "pg_get_keywords",
        .result = kText,
@@ -137,7 +139,8 @@ std::vector<Signature> list_general_signatures() {
       {"<<=", {kInet, kInet}, kBoolean, "quorate_network_contains({1}, {0}, 1)"},
       {"&&", {kInet, kInet}, kBoolean, "quorate_network_overlaps({0}, {1})"},
 
-      {"nextval", {kText}, kInt8},
+      {"nextval currval", {kText}, kInt8},
+      {"lastval", {}, kInt8},
       {"setval", {kText, kInt8}, kInt8},
       {"setval", {kText, kInt8, kBoolean}, kInt8},
       {"pg_get_serial_sequence", {kText, kText}, kText},

@@ -13,28 +13,31 @@ Volatility get_function_volatility(std::string_view name) {
   return token.is_any({"random", "quorate_random", "randomblob", "gen_random_uuid", "uuid_generate_v4",
                        "uuidv4", "uuidv7", "quorate_uuidv7", "clock_timestamp", "quorate_clock_time",
                        "quorate_random_between", "gen_random_bytes", "quorate_gen_random_bytes", "nextval",
-                       "quorate_nextval", "fail"})
+                       "quorate_nextval", "currval", "lastval", "fail"})
              ? Volatility::kValue
              : Volatility::kNone;
 }
 
-Volatility find_volatility(std::string_view text, Schema& schema) {
-  Volatility highest = Volatility::kNone;
-  std::set<std::string> visited_names;
-  for (std::vector<std::string_view> pending = {text}; !pending.empty();) {
-    const std::string_view current = pending.back();
-    pending.pop_back();
-    const auto has_effect = [&](const Token& name, const Token& next) {
-      if (next.is("(") && name.is_identifier())
-        highest = std::max(highest, get_function_volatility(to_lower(unquote_token(name))));
-      return highest == Volatility::kEffect;
-    };
-    if (has_token(current, has_effect)) break;
-    for (const std::string& name : list_source_names(current)) {
-      const Table* table = visited_names.insert(name).second ? schema.find_table(name) : nullptr;
-      if (table != nullptr) pending.emplace_back(table->view_sql);
+std::vector<const Table*> list_read_tables(std::string_view text, Schema& schema) {
+  std::vector<const Table*> tables;
+  for (size_t index = 0; index <= tables.size(); ++index) {
+    for (const std::string& name : list_source_names(index == 0 ? text : tables[index - 1]->view_sql)) {
+      const Table* table = schema.find_table(name);
+      if (table != nullptr && std::ranges::count(tables, table) == 0) tables.push_back(table);
     }
   }
+  return tables;
+}
+
+Volatility find_volatility(std::string_view text, Schema& schema) {
+  Volatility highest = Volatility::kNone;
+  const auto has_effect = [&](const Token& name, const Token& next) {
+    if (next.is("(") && name.is_identifier())
+      highest = std::max(highest, get_function_volatility(to_lower(unquote_token(name))));
+    return highest == Volatility::kEffect;
+  };
+  if (has_token(text, has_effect)) return highest;
+  for (const Table* table : list_read_tables(text, schema)) has_token(table->view_sql, has_effect);
   return highest;
 }
 

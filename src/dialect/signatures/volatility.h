@@ -18,4 +18,7 @@ Volatility get_function_volatility(std::string_view name);
 // The highest volatility of the calls in the translated `text`, and in the views that it reads.
 Volatility find_volatility(std::string_view text, Schema& schema);
 
+// The tables and views that `text` reads, also through views.
+std::vector<const Table*> list_read_tables(std::string_view text, Schema& schema);
+
 }  // namespace quorate::sql

@@ -137,7 +137,8 @@ void Parser::parse_collation() {
 
 std::string Parser::parse_cast_type(Expression& expression) {
   expression.kind = ExpressionKind::kCast;
-  const bool names_sequence = cursor_.get_token(expression.range.begin - 2).is_any({"nextval", "setval"});
+  const bool names_sequence =
+      cursor_.get_token(expression.range.begin - 2).is_any({"nextval", "setval", "currval"});
   if ((names_sequence && cursor_.accept_token("REGCLASS")) || cursor_.accept_token("JSONPATH")) {
     expression.type.declared = {Type::kText};
   } else if (cursor_.accept_token("INTERVAL")) {
@@ -341,6 +342,10 @@ Window Parser::parse_window() {
   if (cursor_.accept_sequence({"PARTITION", "BY"})) parse_expressions(window.partition_terms);
   if (cursor_.accept_sequence({"ORDER", "BY"})) window.ordering_terms = parse_ordering();
   window.has_range_frame = cursor_.peek_token().is("RANGE");
+  if (cursor_.peek_token().is("GROUPS") && window.ordering_terms.empty() && window.base_name.empty() &&
+      cursor_.get_type_names() == TypeNames::kPostgres)
+    cursor_.throw_error(cursor_.get_index(), sqlstate::kWindowingError,
+                        "GROUPS mode requires an ORDER BY clause");
   while (!cursor_.accept_token(")")) {
     if (!cursor_.accept_any({"ROWS", "RANGE", "GROUPS", "BETWEEN", "AND", "UNBOUNDED", "PRECEDING",
                              "FOLLOWING", "CURRENT", "ROW", "EXCLUDE", "NO", "OTHERS", "GROUP", "TIES"})) {

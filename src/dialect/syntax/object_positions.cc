@@ -79,23 +79,25 @@ class PositionFinder {
       add_names(find_keyword(index, "ON") + 1, kRelation);
     } else if (kind.is("COLUMN")) {
       add_name(name_index, kRelation, 2);
-    } else if (kind.is_any({"TABLE", "VIEW", "SEQUENCE", "INDEX", "TYPE", "FUNCTION"})) {
-      add_names(name_index, is_created            ? kCreated
-                            : kind.is("TYPE")     ? kType
-                            : kind.is("FUNCTION") ? kFunction
-                                                  : kRelation);
+    } else if (kind.is_any({"TABLE", "VIEW", "SEQUENCE", "INDEX", "TYPE", "DOMAIN", "FUNCTION"})) {
+      add_names(name_index, is_created                        ? kCreated
+                            : kind.is_any({"TYPE", "DOMAIN"}) ? kType
+                            : kind.is("FUNCTION")             ? kFunction
+                                                              : kRelation);
     }
+    if (kind.is("DOMAIN") && is_created)
+      add_name(skip_keywords(name_index + (get_token(name_index + 1).is(".") ? 3 : 1), {"AS"}), kType);
     is_table_definition_ = kind.is_any({"TABLE", "SEQUENCE", "FUNCTION"});
   }
 
   void find_subjects() {
     const Token& verb = get_token(0);
     if (verb.is_any({"CREATE", "ALTER", "DROP"})) {
-      add_objects(
-          skip_keywords(1, {"OR", "REPLACE", "GLOBAL", "LOCAL", "TEMP", "TEMPORARY", "UNLOGGED", "UNIQUE"}),
-          verb.is("CREATE"));
-    } else if (verb.is("COMMENT")) {
-      add_objects(2, /*is_created=*/false);
+      add_objects(skip_keywords(1, {"OR", "REPLACE", "GLOBAL", "LOCAL", "TEMP", "TEMPORARY", "UNLOGGED",
+                                    "UNIQUE", "MATERIALIZED"}),
+                  verb.is("CREATE"));
+    } else if (verb.is_any({"COMMENT", "REFRESH"})) {
+      add_objects(skip_keywords(2, {"MATERIALIZED"}), /*is_created=*/false);
     } else if (verb.is_any({"GRANT", "REVOKE"})) {
       const uint32_t index = find_keyword(0, "ON") + 1;
       const bool has_kind =

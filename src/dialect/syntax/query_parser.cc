@@ -262,6 +262,7 @@ std::optional<std::string> Parser::parse_alias() {
     cursor_.throw_unsupported(cursor_.get_index(), "a string with a prefix or in several parts");
   const bool starts_clause = is_at_join() ||
                              token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR", "TABLESAMPLE"}) ||
+                             (token.is("WITH") && cursor_.peek_token(1).is_any({"NO", "DATA"})) ||
                              (token.is("WINDOW") && cursor_.peek_token(2).is("AS"));
   if (token.kind == TokenKind::kString || (is_at_name() && !starts_clause)) return cursor_.read_name();
   return std::nullopt;

@@ -150,15 +150,18 @@ void extract_options_clause(TokenCursor& cursor, ParsedStatement& statement) {
   cursor.set_index(0);
 }
 
-bool calls_writing_function(const TokenCursor& cursor) {
+bool calls_any(const TokenCursor& cursor, std::initializer_list<std::string_view> names) {
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
     if (!cursor.get_token(index).is("(")) continue;
     Token name = cursor.get_token(index - 1);
     if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
-    if (name.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job", "nextval", "setval"}))
-      return true;
+    if (name.is_any(names)) return true;
   }
   return false;
+}
+
+bool calls_writing_function(const TokenCursor& cursor) {
+  return calls_any(cursor, {"enqueue", "enqueue_unique", "retry_job", "delete_job", "nextval", "setval"});
 }
 
 // `set_index` is that of the keyword SET.
@@ -257,11 +260,13 @@ std::string read_definition_verb(TokenCursor& cursor, ParsedStatement& statement
   }
   cursor.accept_any({"UNIQUE", "VIRTUAL"});
   if (cursor.peek_token().kind != TokenKind::kWord) cursor.throw_syntax_error();
+  if (!replaces && !statement.creates_temporary_object && cursor.accept_sequence({"MATERIALIZED", "VIEW"}))
+    return to_upper(action.text) + " MATERIALIZED VIEW";
   const Token& object = cursor.read_token();
   if (replaces && !object.is_any({"VIEW", "FUNCTION"}))
     cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(object.text));
   std::string verb = to_upper(fmt::format("{} {}", action.text, object.text));
-  if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE", "FUNCTION"}) &&
+  if (!object.is_any({"TABLE", "INDEX", "VIEW", "SEQUENCE", "SCHEMA", "TYPE", "DOMAIN", "FUNCTION"}) &&
       (action.is("ALTER") ? !object.is("PROCEDURE") : !object.is_any({"TRIGGER", "EXTENSION", "DATABASE"})))
     cursor.throw_unsupported(0, verb);
   statement.creates_temporary_object |=
@@ -290,6 +295,8 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
   } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT", "GRANT", "REVOKE", "DO"})) {
     statement.verb = to_upper(first.text);
     statement.reads_settings |= first.is("DO");
+  } else if (first.is("REFRESH")) {
+    statement.verb = "REFRESH MATERIALIZED VIEW";
   } else if (first.is("SET") && cursor.peek_token(1).is("CONSTRAINTS")) {
     statement.verb = "SET CONSTRAINTS";
   } else if (is_extended_truncation(cursor)) {
@@ -457,7 +464,8 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   statement.parameter_count = count_parameters(cursor);
   extract_options_clause(cursor, statement);
   statement.body_size = cursor.get_token(cursor.get_token_count() - 1).text.end() - text.begin();
-  statement.reads_settings = may_read_settings(cursor);
+  statement.reads_drawn_values = calls_any(cursor, {"currval", "lastval"});
+  statement.reads_settings = statement.reads_drawn_values || may_read_settings(cursor);
   if (!parse_procedure_statement(cursor, statement) && !parse_user_statement(cursor, statement) &&
       !classify_definition(cursor, statement) && !parse_session_statement(cursor, statement) &&
       !classify_data_statement(cursor, statement) && !parse_copy_statement(cursor, statement) &&

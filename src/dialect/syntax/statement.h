@@ -187,7 +187,8 @@ struct ParsedStatement {
   // Of a query: its calls of set_config, which the session applies before it runs. Empty unless each call is
   // a whole item of a SELECT without FROM, and so is evaluated exactly once.
   std::vector<SessionFunctionDetails> setting_changes;
-  bool reads_settings = false;  // Its text names a part of the catalog, or a function of the session.
+  bool reads_drawn_values = false;  // It calls currval or lastval.
+  bool reads_settings = false;      // Its text names a part of the catalog, or a function of the session.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

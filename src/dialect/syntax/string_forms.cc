@@ -1,9 +1,12 @@
 #include "dialect/syntax/string_forms.h"
 
+#include <fmt/ranges.h>
+
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/lowering.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -32,6 +35,15 @@ std::string read_parts(const TokenCursor& cursor, uint32_t& index) {
   return unquote_token({kind, source});
 }
 
+// There are no arrays of regtype and the like, but one of OIDs compares alike.
+std::string format_name_array(const std::string& text, std::string_view type_name) {
+  std::vector<std::string> elements;
+  for (const Value& name : parse_array(text, Type::kText))
+    elements.push_back(fmt::format(
+        "{}::{}::oid", name == Value() ? "NULL" : quote_literal(std::get<std::string>(name)), type_name));
+  return fmt::format("ARRAY[{}]", fmt::join(elements, ", "));
+}
+
 }  // namespace
 
 void lower_string_forms(const TokenCursor& cursor) {
@@ -39,6 +51,14 @@ void lower_string_forms(const TokenCursor& cursor) {
   for (uint32_t begin = 0, index = 1; index < cursor.get_token_count(); begin = index++) {
     const Token& first = cursor.get_token(begin);
     const Token& second = cursor.get_token(index);
+    if (first.kind == TokenKind::kString && second.is("::") &&
+        cursor.get_token(begin - 2).is_any({"ANY", "ALL"}) && cursor.get_token(begin + 3).is("[") &&
+        is_object_name_type(parse_written_type(cursor.get_token(begin + 2).text).type)) {
+      index = begin + 5;
+      edits.push_back(
+          {{begin, index}, format_name_array(unquote_token(first), cursor.get_token(begin + 2).text)});
+      continue;
+    }
     if (second.kind != TokenKind::kString && !second.is("&")) continue;
     const Token& third = cursor.get_token(begin + 2);
     std::string text;

@@ -218,7 +218,7 @@ enum class MergeAction : uint8_t { kDelete, kUpdate, kInsert, kNothing };
 // A WHEN clause of MERGE.
 struct MergeClause {
   MergeMatch match = MergeMatch::kBoth;
-  TokenRange condition_range;  // Empty if it has none.
+  std::optional<Expression> condition;
   MergeAction action = MergeAction::kNothing;
   TokenRange assignment_range;       // From SET on.
   std::vector<std::string> columns;  // Of INSERT.

@@ -69,4 +69,10 @@ std::set<std::string> list_common_table_names(std::string_view text) {
   return list_item_names(text, Clause::kWith);
 }
 
+bool calls_any(std::string_view text, const std::set<std::string>& names) {
+  return has_token(text, [&](const Token& token, const Token& next) {
+    return token.is_identifier() && next.is("(") && names.contains(to_lower(unquote_token(token)));
+  });
+}
+
 }  // namespace quorate::sql

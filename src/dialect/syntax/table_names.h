@@ -21,6 +21,9 @@ std::set<std::string> list_common_table_names(std::string_view text);
 // Whether an identifier of `text`, or a string that SQLite may take for one, is `name` in any case.
 bool has_name(std::string_view text, std::string_view name);
 
+// Whether `text` calls a function that has one of `names`, which are in lower case and have no schema.
+bool calls_any(std::string_view text, const std::set<std::string>& names);
+
 // Whether `is_match(token, next_token)` holds for any token.
 template <typename Predicate>
 bool has_token(std::string_view text, Predicate is_match) {

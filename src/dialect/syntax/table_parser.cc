@@ -1,8 +1,10 @@
 // Parses the definitions of columns and constraints.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/syntax/lowering.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
@@ -32,9 +34,22 @@ void check_column_options(const TokenCursor& cursor, TokenRange range) {
 TableDefinition Parser::parse_table_definition() {
   TableDefinition table;
   cursor_.expect_token("(");
+  const uint32_t begin = cursor_.get_index();
+  std::vector<std::string_view> elements;
+  bool is_reordered = false;
   do {
+    const uint32_t element_begin = cursor_.get_index();
+    const size_t column_count = table.columns.size();
     parse_table_element(table);
+    const size_t position = table.columns.size() != column_count ? column_count : elements.size();
+    is_reordered |= position != elements.size();
+    elements.insert(elements.begin() + static_cast<ptrdiff_t>(position),
+                    cursor_.get_text(cursor_.get_range_from(element_begin)));
   } while (cursor_.accept_token(","));
+  // SQLite takes a table's constraints only behind its columns.
+  if (is_reordered)
+    restart_translation(cursor_,
+                        {{cursor_.get_range_from(begin), fmt::to_string(fmt::join(elements, ", "))}});
   cursor_.expect_token(")");
   return table;
 }

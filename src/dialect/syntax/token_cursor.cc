@@ -127,14 +127,14 @@ DeclaredType TokenCursor::get_written_type(TokenRange range) const {
       return type;
   }
   const std::string name = fold_identifier(get_token(range.begin));
-  const Type type = enum_lookup_
-                        ? enum_lookup_(schema.empty() || schema == "public" ? name : schema + "." + name)
-                        : Type::kUnknown;
-  if (type == Type::kUnknown) throw_error(range.begin, make_unknown_type_error(text));
-  if (range.end == range.begin + 1) return {type};
-  if (!get_token(range.begin + 1).is_any({"[", "ARRAY"}))
-    throw_error(range.begin + 1, sqlstate::kSyntaxError, "an enum takes no type modifier");
-  return {get_array_type(type)};
+  const bool is_array = range.end > range.begin + 1 && get_token(range.begin + 1).is_any({"[", "ARRAY"});
+  const DeclaredType type =
+      type_lookup_ ? type_lookup_(schema.empty() || schema == "public" ? name : schema + "." + name, is_array)
+                   : DeclaredType();
+  if (type.type == Type::kUnknown) throw_error(range.begin, make_unknown_type_error(text));
+  if (range.end > range.begin + 1 && !is_array)
+    throw_error(range.begin + 1, sqlstate::kSyntaxError, "an enum or a domain takes no type modifier");
+  return type;
 }
 
 DeclaredType TokenCursor::read_type() {

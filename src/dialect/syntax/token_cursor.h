@@ -34,9 +34,11 @@ class TokenCursor {
 
   TypeNames get_type_names() const { return type_names_; }
   void set_type_names(TypeNames type_names) { type_names_ = type_names; }
-  // `lookup` takes a stored name, and returns kUnknown if no enum has it.
-  void set_enum_lookup(std::function<Type(const std::string&)> lookup) { enum_lookup_ = std::move(lookup); }
-  // The type that `range` names: a built-in one, or else an enum. Throws for any other.
+  // `lookup` takes a stored name, and whether its array type is meant. It returns an enum or the base type of
+  // a domain, or else kUnknown.
+  using TypeLookup = std::function<DeclaredType(const std::string&, bool)>;
+  void set_type_lookup(TypeLookup lookup) { type_lookup_ = std::move(lookup); }
+  // The type that `range` names: a built-in one, or else a user's. Throws for any other.
   DeclaredType get_written_type(TokenRange range) const;
   // Makes read_name return each name as it is written.
   void keep_name_case() { keeps_name_case_ = true; }
@@ -86,7 +88,7 @@ class TokenCursor {
   uint32_t index_ = 0;
   TypeNames type_names_ = TypeNames::kPostgres;
   bool keeps_name_case_ = false;
-  std::function<Type(const std::string&)> enum_lookup_;
+  TypeLookup type_lookup_;
 };
 
 // n of the kParameter token $n at `token_index`.

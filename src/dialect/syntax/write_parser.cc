@@ -148,7 +148,7 @@ void Parser::parse_merge(Write& write) {
     const uint32_t clause_index = cursor_.get_index();
     MergeClause clause = parse_merge_clause();
     if (std::ranges::any_of(write.merge_clauses, [&](const MergeClause& earlier) {
-          return earlier.match == clause.match && earlier.condition_range.is_empty();
+          return earlier.match == clause.match && !earlier.condition;
         }))
       cursor_.throw_error(clause_index, sqlstate::kSyntaxError,
                           "unreachable WHEN clause specified after unconditional WHEN clause");
@@ -168,7 +168,7 @@ MergeClause Parser::parse_merge_clause() {
   } else {
     cursor_.expect_token("MATCHED");
   }
-  if (cursor_.accept_token("AND")) clause.condition_range = parse_expression().range;
+  if (cursor_.accept_token("AND")) clause.condition = parse_expression();
   cursor_.expect_token("THEN");
   if (cursor_.accept_sequence({"DO", "NOTHING"})) return clause;
   if (clause.match == MergeMatch::kSourceOnly) {

@@ -10,6 +10,9 @@
 
 namespace quorate::sql {
 
+// Above these bits of its OID, a field has the LocaleCode of its collation.
+inline constexpr int kFieldLocaleShift = 32;
+
 struct RecordField {
   std::string name;
   Type type = Type::kUnknown;

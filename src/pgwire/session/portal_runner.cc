@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "dialect/syntax/table_names.h"
 #include "execution/interrupt_errors.h"
 #include "pgwire/protocol/message_reader.h"
 #include "pgwire/session/cluster_functions.h"
@@ -100,7 +101,8 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
 
 bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
   if (is_executor_statement(parsed.kind)) {
-    return must_confirm_login(parsed.kind) || parsed.kind == StatementKind::kCopyFrom || has_password(parsed);
+    return must_confirm_login(parsed.kind) || parsed.kind == StatementKind::kCopyFrom ||
+           has_password(parsed) || parsed.reads_drawn_values;
   }
   if (can_outlast_rollback_to(parsed.kind) && transaction_.can_resume_after_deferred_error()) return true;
   if (releases_session_locks(parsed) && transaction_.has_deferred_locks()) return true;
@@ -115,6 +117,7 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
   std::optional<size_t> statement_index;
   if (is_executor_statement(kind)) {
     if (must_confirm_login(kind)) co_await confirm_login(kind);
+    if (prepared.parsed.reads_drawn_values) co_await context_.pipeline.wait_until_empty();
     start_open_queries(kind);
     sql::Statement statement = take_statement(*portal);
     if (kind == StatementKind::kCopyFrom) {
@@ -181,6 +184,9 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
   if (prepared.parsed.creates_temporary_object) context_.reserve_temporary_schema();
   if (context_.has_search_path()) [[unlikely]]
     statement.text = context_.add_search_path(statement.text);
+  // The account shows a new schema only after its commit.
+  if (prepared.parsed.kind == StatementKind::kDdl && prepared.parsed.verb.ends_with(" SCHEMA")) [[unlikely]]
+    context_.account.user.has_own_schema |= sql::has_name(prepared.text, context_.user);
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
   portal.interval_style = context_.settings.get_values().interval_style;
   if (prepared.parsed.reads_settings) {
@@ -191,6 +197,9 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
     if (!prepared.parsed.setting_changes.empty())
       statement.settings.push_back({sql::kAppliedChangesSetting, ""});
     statement.settings.push_back({sql::kProcessIdSetting, std::to_string(context_.cancel_key.process_id)});
+    if (prepared.parsed.reads_drawn_values)
+      statement.settings.push_back(
+          {sql::kDrawnValuesSetting, context_.pipeline.get_drawn_values().format_text()});
   }
   // A query may write through a view.
   statement.is_read_only.value =
@@ -236,6 +245,7 @@ Task<> PortalRunner::confirm_login(StatementKind kind) {
   }
   account.check_generation(user);
   account.user.role = user->role;
+  account.user.has_own_schema |= user->has_own_schema;
   account.is_confirmed |= request.is_linearizable;
   context_.replace_account(std::move(account));
   // This node's own snapshot may show a demotion that has since been reversed.
@@ -271,6 +281,7 @@ Task<sql::Statement> PortalRunner::run_copy_input(const PreparedStatement& prepa
   }
   co_await write_copy_input(context_.client, input, /*is_complete=*/true);
   interrupt.deadline = context_.make_deadline();
+  context_.pipeline.get_drawn_values() = {};  // The steps of a large load do not report theirs.
   co_return co_await transaction_.prepare_large_copy(std::move(copy), prepared.parsed, input, interrupt);
 }
 
@@ -447,6 +458,7 @@ void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
     statements_.remove_named();
     context_.portals.clear();
     context_.settings.reset_all();
+    context_.pipeline.get_drawn_values() = {};
     context_.locks.release(context_.locks.drop_session_locks());
     context_.drop_temporary_schema();
   } else if (name == "temp" && !context_.temporary_schema.empty()) {

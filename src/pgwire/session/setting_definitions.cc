@@ -168,12 +168,15 @@ Text apply_search_path(SettingValues& values, std::string_view text) {
     const auto user = values.texts.find("session_authorization");
     const std::vector<std::string> schemas =
         sql::parse_search_path(text, user != values.texts.end() ? user->second : "");
-    values.search_path =
-        schemas == std::vector<std::string>{"public"} ? "" : sql::format_identifiers(schemas);
+    values.is_search_path_default =
+        sql::parse_search_path(text, "$user") == std::vector<std::string>{"$user", "public"};
+    values.search_path = values.is_search_path_default || schemas == std::vector<std::string>{"public"}
+                             ? ""
+                             : sql::format_identifiers(schemas);
   } catch (const SqlException&) {
     return std::nullopt;
   }
-  values.search_path_hash = std::hash<std::string>()(values.search_path);
+  values.search_path_hash = values.is_search_path_default ? 0 : std::hash<std::string>()(values.search_path);
   return Text(text);
 }
 
@@ -241,7 +244,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"quorate.read_consistency", "linearizable", apply_read_consistency, "linearizable or session"},
       {"quorate.request_id", "", apply_request_id, "text of 1 byte or more"},
       {"row_security", "on", apply_any_text},
-      {"search_path", "public", apply_search_path, "a list of schemas"},
+      {"search_path", R"("$user", public)", apply_search_path, "a list of schemas"},
       {"server_encoding", "UTF8", nullptr, "", kReported},
       {"server_version", "15.0", nullptr, "", kReported},
       {"server_version_num", "150000"},

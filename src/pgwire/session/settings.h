@@ -26,6 +26,7 @@ struct SettingValues {
   std::string time_zone;  // Empty for UTC under any name.
   // With the user's name for $user. Empty if every name is in public, or must be qualified.
   std::string search_path;
+  bool is_search_path_default = true;  // It is "$user", public. `search_path` is then empty.
   size_t search_path_hash = 0;
   std::chrono::milliseconds statement_timeout{0};  // 0 is no timeout.
   std::chrono::milliseconds lock_timeout{0};

@@ -83,7 +83,7 @@ void StatementTable::throw_missing(std::string_view name) {
 
 StatementTable::SchemaState StatementTable::get_schema_state() const {
   return {context_.resources.database.get_schema_version(), context_.ddl_count,
-          context_.settings.get_values().search_path_hash};
+          context_.settings.get_values().search_path_hash + (context_.searches_own_schema() ? 1 : 0)};
 }
 
 StatementTable::Entry* StatementTable::find(std::string_view name) {

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/domains.h"
 #include "dialect/resolve/scope.h"
 #include "sqlite/sqlite_error.h"
 
@@ -80,6 +81,8 @@ void name_column(const TableKeys& keys, Error& error) {
 void add_constraint_names(SchemaCache& schema, std::span<const std::string> written_tables, Error& error) {
   if (error.sqlstate == sqlstate::kUniqueViolation) {
     name_unique_constraint(schema, error);
+  } else if (error.sqlstate == sqlstate::kCheckViolation && is_hidden_check(error.constraint)) {
+    error = make_domain_violation(error.constraint);
   } else if (error.sqlstate == sqlstate::kCheckViolation) {
     name_check_constraint(schema, written_tables, error);
   } else if (error.sqlstate == sqlstate::kForeignKeyViolation || error.sqlstate == kRestrictViolation) {

@@ -11,6 +11,7 @@
 #include "dialect/syntax/table_names.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/persistence.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/stored_definition.h"
 
@@ -154,6 +155,18 @@ std::vector<SchemaObject> list_whole_row_users(TransactionContext& context, cons
   return objects;
 }
 
+// The edits of a view's source find its tables only in FROM.
+std::string expand_table_commands(std::string_view query) {
+  const TokenCursor cursor(query);
+  std::vector<TextEdit> edits;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).is("TABLE") && cursor.get_token(index + 1).is_identifier() &&
+        !cursor.get_token(index + 1).is("FROM"))
+      edits.push_back({{index, index + 1}, "SELECT * FROM"});
+  }
+  return apply_text_edits(cursor, edits);
+}
+
 // A trigger has too many places for a name, such as the lists of INSERT and UPDATE.
 void discard_trigger_sources(TransactionContext& context, const std::string& table,
                              const std::string& column) {
@@ -178,12 +191,19 @@ void record_source(TransactionContext& context, CatalogEntry entry, std::string_
 
 void record_new_object(TransactionContext& context, const SchemaObject& object, std::string_view text) {
   CatalogStore& store = context.schema.get_store();
-  const CatalogEntry relation = store.synchronize_relation(object.table_name);
+  CatalogEntry relation = store.synchronize_relation(object.table_name);
   // The text of an imported object has SQLite's meaning.
   if (context.inputs.is_import()) return;
+  TokenCursor cursor(text);
+  if (cursor.peek_token(1).is("UNLOGGED")) set_unlogged(store, relation, true);
   if (object.type == "table")
     return record_table_parts(context, relation, parse_stored_table(text), /*has_rows=*/false);
-  if (object.type == "view") return record_source(context, relation, get_view_query(text));
+  if (object.type == "view") {
+    relation.properties.erase(property::kHasColumnList);
+    if (cursor.get_token(skip_terms_until(cursor, {"AS"}).end - 1).is(")"))
+      relation.properties[property::kHasColumnList];
+    return record_source(context, relation, expand_table_commands(get_view_query(text)));
+  }
   const bool is_index = object.type == "index";
   record_source(context, store.find_child(relation.oid, is_index ? kIndex : kTrigger, object.name).value(),
                 is_index ? get_index_body(text) : text);

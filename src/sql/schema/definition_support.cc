@@ -71,6 +71,8 @@ std::string_view describe_kind(ObjectKind kind) {
       return "trigger";
     case kEnum:
       return "type";
+    case kDomain:
+      return "domain";
     case kSchema:
       return "schema";
     case kProcedure:
@@ -94,6 +96,18 @@ void check_relation_name_free(TransactionContext& context, const QualifiedName& 
   if (find_relation_entry(context, name.get_stored_name()))
     throw SqlException(sqlstate::kDuplicateTable,
                        fmt::format("relation {} already exists", quote_for_message(name.name)));
+}
+
+void check_type_name_free(TransactionContext& context, const QualifiedName& name) {
+  check_new_name(context.schema, name);
+  if (context.schema.get_store().find_entry({kEnum, kDomain, kTable, kView}, name.get_stored_name()))
+    throw SqlException(sqlstate::kDuplicateObject,
+                       fmt::format("type {} already exists", quote_for_message(name.name)));
+}
+
+CatalogEntry get_type_entry(TransactionContext& context, const std::string& name) {
+  std::optional<CatalogEntry> domain = context.schema.get_store().find_entry({kDomain}, name);
+  return domain ? std::move(*domain) : get_named_entry(context, kEnum, name);
 }
 
 Translation translate_generated_definition(TransactionContext& context, const std::string& text) {

@@ -28,6 +28,11 @@ bool is_schema_member(TransactionContext& context, const CatalogEntry& entry, co
 // Throws 42P07 if a relation has the name, and as check_new_name does.
 void check_relation_name_free(TransactionContext& context, const QualifiedName& name);
 
+// Likewise, with 42710, for a type.
+void check_type_name_free(TransactionContext& context, const QualifiedName& name);
+// An enum or a domain. Throws 42704.
+CatalogEntry get_type_entry(TransactionContext& context, const std::string& name);
+
 // Translates or runs a statement that the client did not write, so that its errors have no position.
 Translation translate_generated_definition(TransactionContext& context, const std::string& text);
 // `text` is in SQLite's dialect. It fires no trigger, and checks no foreign key.

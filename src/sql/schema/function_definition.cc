@@ -15,12 +15,6 @@ namespace {
 
 using enum ObjectKind;
 
-bool calls_any(std::string_view source, const std::set<std::string>& names) {
-  return has_token(source, [&](const Token& token, const Token& next) {
-    return token.is_identifier() && next.is("(") && names.contains(to_lower(unquote_token(token)));
-  });
-}
-
 // The parts that CREATE OR REPLACE must keep.
 std::vector<std::string> list_types(const SqlFunction& function) {
   std::vector<std::string> types;

@@ -18,7 +18,8 @@ constexpr Privileges kWritePrivileges = kInsert | kUpdate | kDelete | kTruncate;
 struct PrivilegeChange {
   bool is_grant = false;
   Privileges privileges = 0;
-  bool has_connect = false;            // CONNECT or ALL, as for a database.
+  bool has_connect = false;                             // CONNECT or ALL, as for a database.
+  std::map<std::string, Privileges> column_privileges;  // By the column's name.
   std::vector<CatalogEntry> grantees;  // That of PUBLIC has only its OID. `admin` is left out.
 };
 
@@ -28,6 +29,11 @@ CatalogEntry get_user_entry(TransactionContext& context, const std::string& name
     return std::move(*user);
   throw SqlException(sqlstate::kUndefinedObject,
                      fmt::format("role {} does not exist", quote_for_message(name)));
+}
+
+CatalogEntry read_user_entry(TransactionContext& context, TokenCursor& cursor) {
+  const bool is_own = cursor.accept_any({"CURRENT_USER", "CURRENT_ROLE", "SESSION_USER"});
+  return get_user_entry(context, is_own ? context.user : cursor.read_folded_name());
 }
 
 // Reads up to and including ON.
@@ -41,12 +47,13 @@ PrivilegeChange read_privileges(TokenCursor& cursor) {
     // Only the role admin runs the statements that the last three allow.
     if (privilege == 0 && !name.is_any({"CONNECT", "MAINTAIN", "TEMP", "TEMPORARY"}))
       cursor.throw_syntax_error();
-    change.privileges |= privilege;
     change.has_connect |= cursor.read_token().is_any({"ALL", "CONNECT"});
     cursor.accept_token("PRIVILEGES");
-    if (cursor.peek_token().is("("))
-      cursor.throw_unsupported(cursor.get_index(), "a privilege on columns",
-                               "Grant it on a view of those columns.");
+    if (!cursor.peek_token().is("(")) {
+      change.privileges |= privilege;
+      continue;
+    }
+    for (const std::string& column : cursor.read_name_list()) change.column_privileges[column] |= privilege;
   } while (cursor.accept_token(","));
   cursor.expect_token("ON");
   return change;
@@ -62,8 +69,7 @@ std::vector<CatalogEntry> read_grantees(TransactionContext& context, TokenCursor
       grantees.push_back({.oid = kPublicGranteeOid});
       continue;
     }
-    const bool is_own = cursor.accept_any({"CURRENT_USER", "CURRENT_ROLE", "SESSION_USER"});
-    CatalogEntry user = get_user_entry(context, is_own ? context.user : cursor.read_folded_name());
+    CatalogEntry user = read_user_entry(context, cursor);
     if (user.oid == kAdminOid) continue;
     if (user.properties.erase(property::kImplicitRole) != 0) user.properties[property::kGrantsOnly];
     context.schema.get_store().update_entry(grantees.emplace_back(std::move(user)));
@@ -85,6 +91,7 @@ void apply_change(TransactionContext& context, PrivilegeChange& change, ObjectKi
                        fmt::format("invalid privilege type for a {}", describe_kind(kind)));
   for (CatalogEntry& user : change.grantees) {
     const bool has_role = user.oid != kPublicGranteeOid && !user.has_property(property::kGrantsOnly);
+    if (privileges == 0) continue;
     if (!change.is_grant) {
       revoke_privileges(object, user.oid, privileges, has_role);
       if (has_role && user.properties.try_emplace(property::kHasRevocation).second)
@@ -101,6 +108,39 @@ void apply_change(TransactionContext& context, PrivilegeChange& change, ObjectKi
     grant_privileges(object, user.oid, privileges);
   }
   context.schema.get_store().update_entry(object);
+}
+
+// As in PostgreSQL, revoking a privilege on a table also revokes it on each column.
+void apply_column_changes(TransactionContext& context, const PrivilegeChange& change, CatalogEntry& object) {
+  const bool is_table = object.kind == kTable || object.kind == kView;
+  for (const auto& [name, privileges] : change.column_privileges) {
+    if (!is_table || (privileges != kAllPrivileges && (privileges & ~get_all_privileges(kColumn)) != 0))
+      throw SqlException(kInvalidGrantOperation, "invalid privilege type for a column");
+    CatalogEntry column = get_column_entry(context, object, name);
+    for (const CatalogEntry& user : change.grantees) {
+      const Privileges named = privileges & get_all_privileges(kColumn);
+      if (change.is_grant) {
+        grant_privileges(column, user.oid, named);
+        object.properties[property::kHasColumnGrants];
+      } else if (user.oid != kPublicGranteeOid && !user.has_property(property::kGrantsOnly) &&
+                 !user.has_property(property::kHasRevocation)) {
+        throw SqlException(
+            Error{.sqlstate = kInvalidGrantOperation,
+                  .message =
+                      fmt::format("the role of user {} allows it every column", quote_for_message(user.name)),
+                  .hint = "Revoke the privilege on the table, and grant it on the other columns."});
+      } else {
+        revoke_privileges(column, user.oid, named, /*overrides_role=*/false);
+      }
+    }
+    context.schema.get_store().update_entry(column);
+  }
+  if (change.is_grant || !object.has_property(property::kHasColumnGrants)) return;
+  for (CatalogEntry& column : context.schema.get_store().list_children(object.oid, kColumn)) {
+    for (const CatalogEntry& user : change.grantees)
+      revoke_privileges(column, user.oid, change.privileges, /*overrides_role=*/false);
+    context.schema.get_store().update_entry(column);
+  }
 }
 
 // The kind that stands for the objects of a plural such as TABLES.
@@ -147,8 +187,9 @@ std::vector<CatalogEntry> read_objects(TransactionContext& context, TokenCursor&
       objects.push_back(get_relation_entry(context, name, {kTable, kView, kSequence}));
     } else if (keyword.is("SEQUENCE")) {
       objects.push_back(get_relation_entry(context, name, {kSequence}));
-    } else if (keyword.is_any({"SCHEMA", "TYPE"})) {
-      objects.push_back(get_named_entry(context, keyword.is("TYPE") ? kEnum : kSchema, name));
+    } else if (keyword.is_any({"SCHEMA", "TYPE", "DOMAIN"})) {
+      objects.push_back(keyword.is("SCHEMA") ? get_named_entry(context, kSchema, name)
+                                             : get_type_entry(context, name));
     } else if (keyword.is_any({"FUNCTION", "PROCEDURE", "ROUTINE"})) {
       const bool is_procedure = keyword.is("PROCEDURE") ||
                                 (keyword.is("ROUTINE") && context.schema.find_procedure(name) != nullptr);
@@ -159,6 +200,20 @@ std::vector<CatalogEntry> read_objects(TransactionContext& context, TokenCursor&
     }
   } while (cursor.accept_token(","));
   return objects;
+}
+
+// Creates it if there is none. Its owner is the user to whose new objects it applies.
+CatalogEntry get_defaults_entry(TransactionContext& context, const std::string& schema, ObjectKind kind,
+                                int64_t creator_oid) {
+  CatalogStore& store = context.schema.get_store();
+  const auto number = static_cast<int64_t>(kind);
+  for (const CatalogEntry& entry : store.list_children(0, kDefaultPrivileges)) {
+    if (entry.name == schema && entry.number == number && get_owner_oid(entry) == creator_oid) return entry;
+  }
+  return store.add_entry({.kind = kDefaultPrivileges,
+                          .name = schema,
+                          .number = number,
+                          .properties = {{property::kOwner, std::to_string(creator_oid)}}});
 }
 
 void change_memberships(TransactionContext& context, TokenCursor& cursor) {
@@ -202,36 +257,39 @@ void change_privileges(TransactionContext& context, TokenCursor& cursor) {
   }
   std::vector<CatalogEntry> objects = read_objects(context, cursor);
   change.grantees = read_grantees(context, cursor, change.is_grant);
-  for (CatalogEntry& object : objects) apply_change(context, change, object.kind, object);
+  for (CatalogEntry& object : objects) {
+    apply_column_changes(context, change, object);
+    apply_change(context, change, object.kind, object);
+  }
 }
 
 void alter_default_privileges(TransactionContext& context, TokenCursor& cursor) {
   cursor.accept_sequence({"ALTER", "DEFAULT", "PRIVILEGES"});
   std::vector<std::string> schemas;
+  std::vector<int64_t> creator_oids;
   while (cursor.peek_token().is_any({"FOR", "IN"})) {
-    // The defaults apply whichever user with the role admin creates an object.
     const bool is_schema_list = cursor.accept_sequence({"IN", "SCHEMA"});
     if (!is_schema_list && !cursor.accept_sequence({"FOR", "ROLE"}) &&
         !cursor.accept_sequence({"FOR", "USER"}))
       cursor.throw_syntax_error();
     do {
-      const std::string name = cursor.read_name();
-      if (is_schema_list) schemas.push_back(get_named_entry(context, kSchema, name).name);
+      if (is_schema_list) {
+        schemas.push_back(get_named_entry(context, kSchema, cursor.read_name()).name);
+      } else {
+        creator_oids.push_back(read_user_entry(context, cursor).oid);
+      }
     } while (cursor.accept_token(","));
   }
   if (schemas.empty()) schemas.emplace_back();
+  if (creator_oids.empty()) creator_oids.push_back(get_user_entry(context, context.user).oid);
   PrivilegeChange change = read_privileges(cursor);
+  if (!change.column_privileges.empty())
+    throw SqlException(kInvalidGrantOperation, "default privileges cannot be set for columns");
   const ObjectKind kind = read_object_class(cursor);
   change.grantees = read_grantees(context, cursor, change.is_grant);
-  CatalogStore& store = context.schema.get_store();
   for (const std::string& schema : schemas) {
-    const CatalogEntry empty{
-        .kind = kDefaultPrivileges, .name = schema, .number = static_cast<int64_t>(kind)};
-    std::vector<CatalogEntry> entries = store.list_children(0, kDefaultPrivileges);
-    std::erase_if(entries, [&](const CatalogEntry& entry) {
-      return entry.name != schema || entry.number != empty.number;
-    });
-    apply_change(context, change, kind, entries.empty() ? store.add_entry(empty) : entries.front());
+    for (const int64_t oid : creator_oids)
+      apply_change(context, change, kind, get_defaults_entry(context, schema, kind, oid));
   }
 }
 
@@ -240,6 +298,8 @@ void apply_default_privileges(TransactionContext& context, int64_t first_oid) {
   if (store.read_next_oid() == first_oid) return;
   std::vector<CatalogEntry> defaults = store.list_children(0, kDefaultPrivileges);
   if (defaults.empty()) return;
+  const int64_t creator_oid = get_user_entry(context, context.user).oid;
+  std::erase_if(defaults, [&](const CatalogEntry& entry) { return get_owner_oid(entry) != creator_oid; });
   // Those for all schemas come first.
   std::ranges::sort(defaults, {}, [](const CatalogEntry& entry) { return std::tie(entry.name, entry.oid); });
   for (CatalogEntry& object : store.list_entries()) {

@@ -8,6 +8,7 @@
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dependents.h"
 #include "sql/schema/grants.h"
+#include "sql/schema/materialized_views.h"
 #include "sql/schema/relation_alteration.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_constraints.h"
@@ -24,13 +25,6 @@ constexpr const char* kObjectInUse = "55006";
 
 bool is_own_database(const TransactionContext& context, const std::string& name) {
   return std::ranges::count(context.settings, SessionSetting{kDatabaseSetting, name}) != 0;
-}
-
-void check_type_name_free(TransactionContext& context, const QualifiedName& name) {
-  check_new_name(context.schema, name);
-  if (context.schema.get_store().find_entry({kEnum, kTable, kView}, name.get_stored_name()))
-    throw SqlException(sqlstate::kDuplicateObject,
-                       fmt::format("type {} already exists", quote_for_message(name.name)));
 }
 
 bool has_schema(TransactionContext& context, const std::string& name) {
@@ -88,6 +82,19 @@ std::string read_label(TokenCursor& cursor) {
                      fmt::format("enum label {} already exists", quote_for_message(label)));
 }
 
+// As in PostgreSQL, a new label at `index` gets a number between its neighbors'. If none is left, all
+// `labels` first return to their positions.
+float choose_sort_order(std::span<CatalogEntry> labels, size_t index) {
+  if (labels.empty()) return 1;
+  if (index == 0) return get_sort_order(labels.front()) - 1;
+  if (index == labels.size()) return get_sort_order(labels.back()) + 1;
+  const float previous = get_sort_order(labels[index - 1]);
+  const float next = get_sort_order(labels[index]);
+  if (const float middle = (previous + next) / 2; middle != previous && middle != next) return middle;
+  for (CatalogEntry& label : labels) label.properties.erase(property::kSortOrder);
+  return static_cast<float>(index) + 0.5F;
+}
+
 // `cursor` is behind ADD VALUE.
 void add_label(TransactionContext& context, const CatalogEntry& type, TokenCursor& cursor) {
   CatalogStore& store = context.schema.get_store();
@@ -107,10 +114,18 @@ void add_label(TransactionContext& context, const CatalogEntry& type, TokenCurso
     if (if_not_exists) return;
     throw_duplicate_label(label);
   }
-  for (CatalogEntry& later : labels) {
-    if (later.number++ >= position) store.update_entry(later);
+  std::ranges::sort(labels, {}, &CatalogEntry::number);
+  const float order = choose_sort_order(labels, position - 1);
+  for (CatalogEntry& other : labels) {
+    other.properties[property::kSortOrder] = fmt::to_string(get_sort_order(other));
+    if (other.number >= position) ++other.number;
+    store.update_entry(other);
   }
-  store.add_entry({.kind = kLabel, .parent_oid = type.oid, .name = label, .number = position});
+  store.add_entry({.kind = kLabel,
+                   .parent_oid = type.oid,
+                   .name = label,
+                   .number = position,
+                   .properties = {{property::kSortOrder, fmt::to_string(order)}}});
 }
 
 // `cursor` is behind RENAME VALUE. Rows store the label, so each that has it is written.
@@ -181,6 +196,8 @@ CatalogEntry read_commented_column(TransactionContext& context, TokenCursor& cur
 CatalogEntry read_commented_object(TransactionContext& context, TokenCursor& cursor) {
   const Token& keyword = cursor.read_token();
   if (keyword.is("COLUMN")) return read_commented_column(context, cursor);
+  if (keyword.is("MATERIALIZED") && cursor.accept_token("VIEW"))
+    return get_materialized_view(context, read_qualified_name(cursor).get_stored_name());
   const std::string name = read_qualified_name(cursor).get_stored_name();
   if (keyword.is_any({"CONSTRAINT", "TRIGGER"})) {
     cursor.expect_token("ON");
@@ -196,12 +213,13 @@ CatalogEntry read_commented_object(TransactionContext& context, TokenCursor& cur
     if (keyword.is("FUNCTION")) return get_named_entry(context, kFunction, name);
     return get_named_entry(context, kProcedure, context.schema.get_procedure(name).name);
   }
-  for (const ObjectKind kind : {kTable, kView, kIndex, kSequence}) {
+  if (keyword.is("INDEX")) return get_relation_entry(context, name, {kIndex, kKey});
+  for (const ObjectKind kind : {kTable, kView, kSequence}) {
     if (keyword.is(describe_kind(kind))) return get_relation_entry(context, name, {kind});
   }
-  if (!keyword.is_any({"SCHEMA", "TYPE"}))
-    cursor.throw_unsupported(2, "COMMENT ON " + to_upper(keyword.text));
-  return get_named_entry(context, keyword.is("TYPE") ? kEnum : kSchema, name);
+  if (keyword.is_any({"TYPE", "DOMAIN"})) return get_type_entry(context, name);
+  if (!keyword.is("SCHEMA")) cursor.throw_unsupported(2, "COMMENT ON " + to_upper(keyword.text));
+  return get_named_entry(context, kSchema, name);
 }
 
 }  // namespace
@@ -239,10 +257,11 @@ void alter_schema(TransactionContext& context, TokenCursor& cursor) {
       entry.name = new_name;
       store.update_entry(entry);
     }
-    if (!is_schema_member(context, listed, schema.name)) continue;
+    if (!is_schema_member(context, listed, schema.name) || is_materialized_query(listed)) continue;
     // An earlier move may have changed its source.
     const CatalogEntry entry = store.find_entry({listed.kind}, listed.name).value();
-    if (entry.kind == kFunction) cursor.throw_unsupported(2, "renaming a schema that has a function");
+    if (entry.kind == kFunction || entry.kind == kDomain)
+      cursor.throw_unsupported(2, "renaming a schema that has a function or a domain");
     if (entry.kind == kEnum) {
       rename_type(context, entry, {new_name, split_stored_name(context.schema, entry.name).name});
     } else {
@@ -353,8 +372,12 @@ void set_comment(TransactionContext& context, TokenCursor& cursor) {
   if (cursor.accept_token("EXTENSION")) return cursor.set_index(cursor.get_token_count());
   CatalogEntry entry = read_commented_object(context, cursor);
   cursor.expect_token("IS");
-  entry.comment = cursor.accept_token("NULL") ? "" : cursor.read_string();
-  if (entry.comment->empty()) entry.comment.reset();
+  const std::string comment = cursor.accept_token("NULL") ? "" : cursor.read_string();
+  if (entry.kind == kKey && cursor.get_token(2).is("INDEX")) {
+    entry.properties[property::kIndexComment] = comment;
+  } else {
+    entry.comment = comment.empty() ? std::nullopt : std::optional(comment);
+  }
   context.schema.get_store().update_entry(entry);
 }
 

@@ -1,6 +1,7 @@
 #include "sql/schema/object_drop.h"
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/domains.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/resolve/view_summary.h"
@@ -8,7 +9,9 @@
 #include "sql/procedure.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dependents.h"
+#include "sql/schema/domain_definition.h"
 #include "sql/schema/function_definition.h"
+#include "sql/schema/materialized_views.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/table_columns.h"
@@ -36,6 +39,10 @@ class Dropper {
   void drop_entry(const CatalogEntry& entry) {
     // An earlier object may have taken it along.
     if (entry.oid != kPublicSchemaOid && !store_.find_entry({entry.kind}, entry.name)) return;
+    if (const auto table = is_materialized_query(entry)
+                               ? store_.find_entry({kTable}, get_materialized_name(entry.name))
+                               : std::nullopt)
+      return drop_entry(*table);
     const std::string change = fmt::format(R"(drop {} "{}")", describe_kind(entry.kind), entry.name);
     switch (entry.kind) {
       case kTable:
@@ -54,6 +61,12 @@ class Dropper {
       case kEnum:
         release_enum(entry, change);
         break;
+      case kDomain:
+        for (const auto& [table, column] : list_domain_columns(context_, entry, change)) {
+          check_may_drop(change, "table", table.name);
+          drop_column(context_, table, column.name, cascades_);
+        }
+        break;
       case kFunction:
         for (const SchemaObject& user : list_function_users(context_, entry, change))
           drop_dependent(change, user.type == "view" ? kView : kTrigger, user.name);
@@ -71,6 +84,8 @@ class Dropper {
       store_.add_entry(
           {.oid = entry.oid, .kind = kSchema, .name = entry.name, .properties = {{property::kDropped, ""}}});
     context_.schema.clear();
+    if (is_materialized_view(entry))
+      drop_entry(store_.find_entry({kView}, get_query_name(entry.name)).value());
   }
 
   std::optional<SchemaObject> find_object(const CatalogEntry& entry) const {
@@ -86,8 +101,12 @@ class Dropper {
   }
 
   void drop_dependent(const std::string& change, ObjectKind kind, const std::string& name) {
-    check_may_drop(change, describe_kind(kind), name);
-    if (const std::optional<CatalogEntry> entry = store_.find_entry({kind}, name)) drop_entry(*entry);
+    const std::optional<CatalogEntry> entry = store_.find_entry({kind}, name);
+    if (!entry) return;
+    const bool is_query = is_materialized_query(*entry);
+    check_may_drop(change, is_query ? "materialized view" : describe_kind(kind),
+                   is_query ? get_materialized_name(name) : name);
+    drop_entry(*entry);
   }
 
   void release_relation(const CatalogEntry& relation, const std::string& change) {
@@ -127,6 +146,10 @@ class Dropper {
                               [](const ResolvedColumn& column) { return column.type.declared.type; }))
         drop_dependent(change, kView, object.name);
     }
+    for (const CatalogEntry& domain : store_.list_children(0, kDomain)) {
+      if (is_dropped_type(get_base_type(context_.schema, domain).type))
+        drop_dependent(change, kDomain, domain.name);
+    }
     for (const CatalogEntry& table : store_.list_children(0, kTable)) {
       for (const TableColumn& column : std::vector(context_.schema.find_table(table.name)->columns)) {
         if (!is_dropped_type(column.type.type)) continue;
@@ -138,10 +161,10 @@ class Dropper {
 
   void release_schema(const CatalogEntry& schema, const std::string& change) {
     const std::vector<CatalogEntry> entries = store_.list_children(0);
-    // Functions go last, since tables may use them.
+    // Functions and domains go last, since tables and views may use them.
     for (const bool drops_functions : {false, true}) {
       for (const CatalogEntry& entry : entries) {
-        if ((entry.kind == kFunction) != drops_functions) continue;
+        if ((entry.kind == kFunction || entry.kind == kDomain) != drops_functions) continue;
         if (entry.kind == kDefaultPrivileges && entry.name == schema.name) store_.remove_entry(entry);
         if (is_schema_member(context_, entry, schema.name)) drop_dependent(change, entry.kind, entry.name);
       }
@@ -156,7 +179,8 @@ class Dropper {
 };
 
 ObjectKind get_dropped_kind(const Token& keyword) {
-  for (const ObjectKind kind : {kTable, kView, kIndex, kTrigger, kSequence, kEnum, kExtension, kFunction}) {
+  for (const ObjectKind kind :
+       {kTable, kView, kIndex, kTrigger, kSequence, kEnum, kDomain, kExtension, kFunction}) {
     if (keyword.is(describe_kind(kind))) return kind;
   }
   return kSchema;
@@ -167,10 +191,11 @@ std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind 
                                         bool if_exists) {
   if (std::optional<CatalogEntry> entry = context.schema.get_store().find_entry({kind}, name)) return entry;
   if (kind == kSchema && name == kPublicSchema) return CatalogEntry{kPublicSchemaOid, kSchema, 0, name};
-  if (const std::optional<CatalogEntry> other =
-          kind == kTrigger || kind == kEnum || kind == kSchema || kind == kExtension || kind == kFunction
-              ? std::nullopt
-              : find_relation_entry(context, name)) {
+  if (const std::optional<CatalogEntry> other = kind == kTrigger || kind == kEnum || kind == kDomain ||
+                                                        kind == kSchema || kind == kExtension ||
+                                                        kind == kFunction
+                                                    ? std::nullopt
+                                                    : find_relation_entry(context, name)) {
     if (kind != kIndex || other->kind != kKey) return get_relation_entry(context, name, {kind});
     throw SqlException(Error{.sqlstate = kDependentObjectsStillExist,
                              .message = fmt::format("cannot drop index {} because a constraint requires it",
@@ -190,13 +215,16 @@ std::optional<CatalogEntry> find_target(TransactionContext& context, ObjectKind 
 
 void drop_objects(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_token("DROP");
-  const ObjectKind kind = get_dropped_kind(cursor.read_token());
+  const bool is_materialized = cursor.accept_sequence({"MATERIALIZED", "VIEW"});
+  const ObjectKind kind = is_materialized ? kTable : get_dropped_kind(cursor.read_token());
   if (kind == kIndex) cursor.accept_token("CONCURRENTLY");
   const bool if_exists = cursor.accept_sequence({"IF", "EXISTS"});
   std::vector<CatalogEntry> targets;
   do {
     const std::string name = read_qualified_name(cursor).get_stored_name();
     std::optional<CatalogEntry> target = find_target(context, kind, name, if_exists);
+    if (target && is_materialized) get_materialized_view(context, name);
+    if (target && !is_materialized) check_not_materialized(*target);
     if (kind == kFunction && cursor.peek_token().is("(")) cursor.skip_parentheses();
     // The names of triggers are unique in the database, so the table only has to match.
     if (kind == kTrigger && cursor.accept_token("ON")) {

@@ -8,6 +8,8 @@
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
+#include "sql/schema/materialized_views.h"
+#include "sql/schema/persistence.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/stored_definition.h"
@@ -62,6 +64,9 @@ void rename_object(TransactionContext& context, const SchemaObject& object, cons
 void change_stored_name(TransactionContext& context, CatalogEntry entry, const QualifiedName& new_name) {
   check_relation_name_free(context, new_name);
   const std::string stored_name = new_name.get_stored_name();
+  if (is_materialized_view(entry))
+    change_stored_name(context, get_relation_entry(context, get_query_name(entry.name), {kView}),
+                       {new_name.schema, get_query_name(new_name.name)});
   if (entry.kind == kSequence) {
     rename_sequence_references(context, entry, new_name);
   } else if (entry.kind == kTable) {
@@ -178,6 +183,8 @@ void change_constraint_timing(TransactionContext& context, const CatalogEntry& t
     throw SqlException(
         sqlstate::kWrongObjectType,
         fmt::format("constraint {} is not a foreign key constraint", quote_for_message(key.name)));
+  if (cursor.accept_sequence({"NOT", "DEFERRABLE", "INITIALLY", "DEFERRED"}))
+    throw SqlException(sqlstate::kSyntaxError, "constraint declared INITIALLY DEFERRED must be DEFERRABLE");
   key.is_deferrable = !cursor.accept_sequence({"NOT", "DEFERRABLE"}) && cursor.accept_token("DEFERRABLE");
   key.is_deferred = !cursor.accept_sequence({"INITIALLY", "IMMEDIATE"}) &&
                     cursor.accept_sequence({"INITIALLY", "DEFERRED"});
@@ -190,8 +197,7 @@ bool accept_tuning_action(TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
   const Token& second = cursor.peek_token(1);
   const bool is_tuning = (first.is_any({"SET", "RESET"}) && second.is("(")) ||
-                         (first.is("SET") && second.is_any({"LOGGED", "WITHOUT"})) ||
-                         first.is_any({"CLUSTER", "REPLICA"});
+                         (first.is("SET") && second.is("WITHOUT")) || first.is_any({"CLUSTER", "REPLICA"});
   if (is_tuning) skip_terms_until(cursor, {","});
   return is_tuning;
 }
@@ -223,6 +229,7 @@ void run_table_action(TransactionContext& context, const CatalogEntry& table, To
 }
 
 CatalogEntry get_subject(TransactionContext& context, const Token& keyword, const std::string& name) {
+  if (keyword.is("MATERIALIZED")) return get_materialized_view(context, name);
   if (keyword.is("VIEW")) return get_relation_entry(context, name, {kView});
   if (keyword.is("SEQUENCE")) return get_relation_entry(context, name, {kSequence});
   if (keyword.is("INDEX")) return get_relation_entry(context, name, {kIndex, kKey});
@@ -282,6 +289,7 @@ void move_relation(TransactionContext& context, const CatalogEntry& relation, co
 void alter_relation(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_token("ALTER");
   const Token& keyword = cursor.read_token();
+  if (keyword.is("MATERIALIZED")) cursor.expect_token("VIEW");
   const bool if_exists = cursor.accept_sequence({"IF", "EXISTS"});
   const bool has_only = cursor.peek_token(1).is_identifier() &&
                         !cursor.peek_token(1).is_any({"ADD", "DROP", "ALTER", "RENAME"}) &&
@@ -299,7 +307,11 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
   const uint32_t first_action_index = cursor.get_index();
   do {
     if (accept_owner_change(context, relation, cursor) || accept_tuning_action(cursor)) continue;
-    if (relation.kind == kTable) {
+
+    if (cursor.peek_token(1).is_any({"LOGGED", "UNLOGGED"}) && cursor.accept_token("SET")) {
+      set_unlogged(context.schema.get_store(), relation, cursor.read_token().is("UNLOGGED"));
+    } else if (relation.kind == kTable) {
+      check_not_materialized(relation);
       run_table_action(context, relation, cursor,
                        !if_exists && !has_only && cursor.get_index() == first_action_index);
       relation = get_subject(context, keyword, name);

@@ -32,6 +32,8 @@ struct ObjectAccess {
   ObjectKind kind = ObjectKind::kTable;
   Privileges privileges = ~Privileges{0};
   bool has_schema_usage = true;
+  std::map<std::string, Privileges>
+      column_privileges;  // By the name in lower case, of the columns that have any.
 };
 
 // A sequence's value is `offset` plus the value of `counter` times the increment. See sequence_functions.h.
@@ -63,6 +65,10 @@ class SchemaCache final : public Schema {
   std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds,
                                                  const std::string& name) override {
     return store_.find_entry(kinds, name);
+  }
+  std::vector<CatalogEntry> list_catalog_entries(int64_t parent_oid,
+                                                 std::optional<ObjectKind> kind) override {
+    return store_.list_children(parent_oid, kind);
   }
   const EnumType* find_enum(Type type) override;
   Role get_user_role(const std::string& name) override { return find_user(name)->role; }
@@ -106,6 +112,7 @@ class SchemaCache final : public Schema {
  private:
   // Also registers the collation of each new one.
   void load_enums();
+  void add_catalog_properties(Table& table);
   // Returns the row of `name`, without the name, from an internal table that may not exist yet.
   std::optional<Row> find_internal_row(std::string_view table, std::string_view columns,
                                        const std::string& name);

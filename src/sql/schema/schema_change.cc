@@ -2,14 +2,17 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "sql/procedure.h"
 #include "sql/schema/analysis.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/do_block.h"
+#include "sql/schema/domain_definition.h"
 #include "sql/schema/function_definition.h"
 #include "sql/schema/grants.h"
+#include "sql/schema/materialized_views.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/named_objects.h"
 #include "sql/schema/object_drop.h"
@@ -41,7 +44,11 @@ std::string run_create_table_as(TransactionContext& context, const StatementPlan
   remove_error_position([&] { has_created = create_object(context, definition); });
   if (!has_created) return "CREATE TABLE AS";
   CompiledStatement insertion(context, plan.get_text(), parsed.verb, std::move(translation));
-  return format_command_tag("SELECT", insertion.run(arguments, nullptr));
+  const uint64_t row_count = insertion.run(arguments, nullptr);
+  const bool lacks_data = has_token(plan.get_text(), [](const Token& token, const Token& next) {
+    return token.is("NO") && next.is("DATA");
+  });
+  return lacks_data ? "CREATE TABLE AS" : format_command_tag("SELECT", row_count);
 }
 
 void check_replacement_columns(std::span<const CatalogColumn> old_columns,
@@ -78,6 +85,10 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
       {"ALTER TABLE", alter_relation},
       {"ALTER VIEW", alter_relation},
       {"ALTER INDEX", alter_relation},
+      {"ALTER MATERIALIZED VIEW", alter_relation},
+      {"REFRESH MATERIALIZED VIEW", refresh_materialized_view},
+      {"CREATE DOMAIN", create_domain},
+      {"ALTER DOMAIN", alter_domain},
       {"ALTER SEQUENCE", alter_relation},
       {"CREATE SEQUENCE", create_sequence},
       {"CREATE SCHEMA", create_schema},
@@ -102,6 +113,9 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
     if (verb != "COMMENT") check_internal_names_absent(text);
     (handler != kHandlers.end() ? handler->second : drop_objects)(context, cursor);
     cursor.expect_end();
+  } else if (verb == "CREATE MATERIALIZED VIEW") {
+    context.has_change_count = false;
+    return create_materialized_view(context, cursor);
   } else if (is_create_table_as(plan)) {
     return run_create_table_as(context, plan, parameters);
   } else if (cursor.peek_token(1).is("OR")) {
@@ -128,7 +142,9 @@ void record_existence(TransactionContext& context, ObjectKind kind, const std::s
 Role get_required_role(TransactionContext& context, const StatementPlan& plan) {
   const ParsedStatement& parsed = plan.get_parsed();
   if (changes_only_temporary_tables(context, plan)) return Role::kReadWrite;
-  if (parsed.verb == "TRUNCATE TABLE" || parsed.verb == "SET CONSTRAINTS") return Role::kReadWrite;
+  if (parsed.verb == "TRUNCATE TABLE" || parsed.verb == "SET CONSTRAINTS" ||
+      parsed.verb.starts_with("REFRESH"))
+    return Role::kReadWrite;
   if (parsed.kind != StatementKind::kAlterUser) return Role::kAdmin;
   const auto& user = std::get<UserDetails>(parsed.details);
   return user.name == context.user && !user.role && !user.can_login && !user.loses_admin_role
@@ -154,14 +170,18 @@ bool is_create_table_as(const StatementPlan& plan) {
 std::string change_schema(TransactionContext& context, StatementPlan& plan,
                           std::span<const Value> parameters) {
   const ParsedStatement& parsed = plan.get_parsed();
+  const auto run_part = [&](const std::string& statement) {
+    StatementPlan part(statement, {});
+    remove_error_position([&] { change_schema(context, part, {}); });
+  };
   if (const std::vector<std::string> statements = expand_like_clauses(context, plan); !statements.empty()) {
-    for (const std::string& statement : statements) {
-      StatementPlan part(statement, {});
-      remove_error_position([&] { change_schema(context, part, {}); });
-    }
+    std::ranges::for_each(statements, run_part);
     return parsed.verb;
   }
   context.check_may_write(parsed.verb, get_required_role(context, plan));
+  if ((parsed.verb == "CREATE TABLE" || parsed.verb == "ALTER TABLE") &&
+      run_with_base_types(context, plan.get_text(), run_part))
+    return parsed.verb;
   const auto* procedure = std::get_if<ProcedureDetails>(&parsed.details);
   const auto* user = std::get_if<UserDetails>(&parsed.details);
   const std::string_view text = std::string_view(plan.get_text()).substr(0, parsed.body_size);

@@ -30,9 +30,12 @@ CopiedParts read_copied_parts(TokenCursor& cursor) {
   return parts;
 }
 
-std::string format_column(Schema& schema, const CatalogColumn& column, const CopiedParts& parts,
+std::string format_column(SchemaCache& schema, const CatalogColumn& column, const CopiedParts& parts,
                           bool is_table) {
-  std::string sql = quote_identifier(column.name) + " " + format_written_type(schema, column.type);
+  const CatalogDomain* domain = schema.get_catalog().find_domain(column.domain_oid);
+  std::string sql = quote_identifier(column.name) + " " +
+                    (domain != nullptr ? domain->name.format_text(/*qualifies_public=*/true)
+                                       : format_written_type(schema, column.type));
   if (const LocaleCode code = get_locale_code(column.collation); column.collation != TextCollation::kDefault)
     sql += " COLLATE " + quote_identifier(code != 0 ? format_collation_name(code) : "C");
   if (column.is_not_null && is_table) sql += " NOT NULL";

@@ -1,9 +1,9 @@
 #include "sql/schema/temporary_objects.h"
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/name_qualifier.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
-#include "sql/schema/name_qualifier.h"
 #include "sql/schema/object_drop.h"
 #include "sql/schema/schema_change.h"
 

@@ -4,6 +4,7 @@
 #include "sql/long_changes/garbage.h"
 #include "sql/privilege_check.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/materialized_views.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/writes/write_plan.h"
 
@@ -25,6 +26,7 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_end();
   for (size_t index = 0; index < tables.size(); ++index) {
     const std::string name = tables[index].name;
+    check_not_materialized(tables[index]);
     check_privileges(context, ObjectKind::kTable, name, kTruncate);
     // Such a trigger may guard a ledger against deletion, and has no counterpart for TRUNCATE.
     if (context.schema.get_traits(name).has_delete_trigger) check_truncate(context.schema, name);

@@ -95,7 +95,11 @@ void drop_user(TransactionContext& context, const UserDetails& user) {
   const CatalogEntry dropped = store.find_entry({ObjectKind::kUser}, user.name).value();
   store.remove_entry(dropped);
   for (CatalogEntry& entry : store.list_entries()) {
-    if (remove_user_references(entry, dropped.oid)) store.update_entry(entry);
+    if (entry.kind == ObjectKind::kDefaultPrivileges && get_owner_oid(entry) == dropped.oid) {
+      store.remove_entry(entry);
+    } else if (remove_user_references(entry, dropped.oid)) {
+      store.update_entry(entry);
+    }
   }
 }
 

@@ -13,3 +13,5 @@ CREATE TABLE c (a TEXT COLLATE "sv-x-icu" UNIQUE, b VARCHAR(9)); INSERT INTO c S
 CREATE TABLE c (a TEXT COLLATE "sv-x-icu" UNIQUE, b VARCHAR(9)); INSERT INTO c SELECT x, x FROM unnest('{ö,z,A,a,å,B,ä,o}'::text[]) x; SELECT a, (a, 1) < ('b', 1) FROM c;
 CREATE TABLE c (a TEXT COLLATE "sv-x-icu" UNIQUE, b VARCHAR(9)); INSERT INTO c SELECT x, x FROM unnest('{ö,z,A,a,å,B,ä,o}'::text[]) x; SELECT max(ARRAY[a]) FROM c;
 CREATE TABLE c (a TEXT COLLATE "sv-x-icu" UNIQUE, b VARCHAR(9)); INSERT INTO c SELECT x, x FROM unnest('{ö,z,A,a,å,B,ä,o}'::text[]) x; SELECT a, a < ANY (ARRAY['b']), a < ALL (SELECT 'b') FROM c;
+-- expect: answer
+CREATE TABLE c (n INT, name TEXT COLLATE "en-US-x-icu"); INSERT INTO c VALUES (1, 'B'), (1, 'a'), (0, NULL); SELECT name FROM c ORDER BY ROW(n, name); SELECT c::text, to_json(c) FROM c ORDER BY c DESC; SELECT name FROM c ORDER BY ROW(ARRAY[name]); SELECT array_agg(name ORDER BY ROW(name)) FROM c; SELECT name FROM c ORDER BY ROW(name COLLATE "C");

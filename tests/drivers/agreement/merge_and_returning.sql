@@ -30,3 +30,12 @@ MERGE INTO rates USING users ON false WHEN NOT MATCHED AND id = 1 THEN INSERT VA
 -- expect: answer
 MERGE INTO w USING rates r ON false WHEN NOT MATCHED AND currency = 'USD' THEN INSERT (id, s) VALUES (1, to_jsonb(r)::text); MERGE INTO w USING rates r ON currency = 'EUR' WHEN MATCHED THEN UPDATE SET s = s || r::text || ROW(r.*)::text; SELECT id, s FROM w;
 MERGE INTO rates USING (VALUES ('USD', 2)) s (code, n) ON currency = code WHEN MATCHED THEN UPDATE SET rate = n RETURNING s.*, to_json(s);
+MERGE INTO rates r USING (VALUES ('JPY', 1), ('GBP', 2), ('USD', 3), ('AUD', 4)) s (code, n) ON currency = code WHEN MATCHED AND rate < 1 THEN DELETE WHEN MATCHED THEN UPDATE SET rate = n, currency = 'NEW' WHEN NOT MATCHED AND n = 4 THEN INSERT VALUES ('A', n) WHEN NOT MATCHED THEN INSERT VALUES (code, n) WHEN NOT MATCHED BY SOURCE AND rate > 1.1 THEN DELETE WHEN NOT MATCHED BY SOURCE THEN UPDATE SET rate = 9 RETURNING merge_action(), *, code, n + rate, s.*, old.rate, new.*;
+MERGE INTO rates r USING (VALUES ('JPY', 1), ('GBP', 2), ('USD', 3), ('AUD', 4)) s (code, n) ON currency = code WHEN NOT MATCHED THEN INSERT VALUES (code, n * 2) RETURNING n, rate, (SELECT count(*) FROM users WHERE id <= n);
+MERGE INTO w USING users u ON w.id = u.id WHEN NOT MATCHED THEN INSERT (id) VALUES (u.id) RETURNING email, w.id; MERGE INTO w USING users u ON w.id = u.id WHEN MATCHED AND u.id > 2 THEN DELETE WHEN MATCHED THEN UPDATE SET s = name RETURNING email, s;
+-- expect: error
+MERGE INTO w USING users u ON w.id = u.id WHEN NOT MATCHED THEN INSERT (id) VALUES (u.id) RETURNING id;
+MERGE INTO rates r USING (VALUES ('JPY', 1), ('GBP', 2), ('USD', 3), ('AUD', 4)) s (code, n) ON currency = code WHEN MATCHED AND row_number() OVER () = 1 THEN DELETE;
+MERGE INTO rates r USING (VALUES ('JPY', 1), ('GBP', 2), ('USD', 3), ('AUD', 4)) s (code, n) ON currency = code WHEN MATCHED AND count(*) = 1 THEN DELETE;
+MERGE INTO rates r USING (VALUES ('JPY', 1), ('GBP', 2), ('USD', 3), ('AUD', 4)) s (code, n) ON currency = code WHEN MATCHED THEN DELETE RETURNING sum(n);
+DELETE FROM users USING (SELECT title FROM reports WHERE title = email) r;

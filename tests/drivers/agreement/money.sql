@@ -97,3 +97,8 @@ DELETE FROM expenses WHERE amount < '0,10';
 -- expect: answer
 SELECT power(7::numeric, 100) % 1000, power(-3::numeric, 301), power(1.01, 5000), power(0.5, 17), power(2, 400.5);
 SELECT sqrt(2 + 0e-120), exp(300.0), ln(2 + 0e-150), log(3, 7 + 0e-100), sqrt(1e200 + 1), exp(-9000.0);
+-- expect: answer
+SELECT sum(amount * (1 - 0.15) * quantity), avg(round(amount * cents / 7, 2) + -amount), sum((amount + (SELECT max(rate) FROM rates)) * $1::numeric), sum(round(amount * 3, -1)) FILTER (WHERE id > 2), sum(round(amount)), sum(amount * 1e30 / 3) FROM expenses GROUP BY user_id \bind '1.50';
+SELECT sum(x * 2 + 1), avg(1 / x), sum(x - x) FROM (VALUES (1.5), (NULL), ('Infinity'::numeric)) v (x);
+-- expect: error
+SELECT sum(1.0 / quantity * budget) FROM expenses, users WHERE budget IS NULL;

@@ -12,6 +12,16 @@ CREATE FUNCTION find_email(key BIGINT) RETURNS TEXT LANGUAGE sql AS 'SELECT emai
 CREATE FUNCTION evens(n INT) RETURNS SETOF INT LANGUAGE sql AS 'SELECT 2 * i FROM generate_series(1, n) i'; SELECT evens(3); SELECT * FROM evens(2);
 CREATE SCHEMA a; CREATE FUNCTION a.people() RETURNS SETOF users LANGUAGE sql AS 'SELECT * FROM users'; SELECT id, email FROM a.people();
 CREATE FUNCTION year_of(year DATE) RETURNS INT LANGUAGE sql AS 'SELECT extract(year FROM year)'; SELECT year_of('2026-04-01');
+CREATE FUNCTION twice(x FLOAT8) RETURNS BOOLEAN LANGUAGE sql AS 'SELECT x = x'; SELECT twice(random()) FROM users;
+CREATE FUNCTION make_key() RETURNS UUID LANGUAGE sql AS 'SELECT gen_random_uuid() AS key'; SELECT count(DISTINCT make_key()) FROM users;
+CREATE FUNCTION square(x FLOAT8) RETURNS FLOAT8 LANGUAGE sql AS 'SELECT x * x'; SELECT count(DISTINCT square(random())) FROM users;
+CREATE FUNCTION draw() RETURNS FLOAT8 LANGUAGE sql AS 'SELECT random() AS x'; SELECT count(DISTINCT x) FROM (SELECT draw() AS x, generate_series(1, 3)) q; SELECT count(DISTINCT (SELECT draw())) FROM users; SELECT count(*) FROM users WHERE draw() < 2; UPDATE t SET r = draw(); SELECT count(DISTINCT r) FROM t; INSERT INTO w (r) SELECT draw() FROM users; SELECT count(DISTINCT r) FROM w; WITH RECURSIVE r (n, x) AS (SELECT 1, 0::float8 UNION ALL SELECT n + 1, draw() FROM r WHERE n < 4) SELECT count(DISTINCT x) FROM r; CREATE VIEW v AS SELECT draw() AS x FROM users; SELECT count(DISTINCT x) FROM v;
+CREATE FUNCTION draw(n BIGINT) RETURNS SETOF FLOAT8 LANGUAGE sql AS 'SELECT random()'; SELECT count(DISTINCT x) FROM users, draw(id) x; SELECT count(DISTINCT x) FROM users, draw(1) x; SELECT count(DISTINCT x) FROM (SELECT draw(1) AS x FROM users) q;
+CREATE FUNCTION draw() RETURNS FLOAT8 LANGUAGE sql AS 'WITH c AS (SELECT random() AS x) SELECT max(x + (SELECT random())) FROM users, c'; SELECT count(DISTINCT draw()) FROM users;
+SELECT count(DISTINCT x) FROM (SELECT unnest(ARRAY[random()]) AS x FROM users) q;
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql AS 'SELECT sum(rate) FROM rates'; UPDATE rates SET rate = rate_sum() WHERE currency = 'USD'; INSERT INTO rates VALUES ('GBP', rate_sum()); UPDATE users SET budget = rate_sum(); SELECT * FROM rates; SELECT budget FROM users;
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql STABLE AS 'SELECT sum(rate) FROM rates'; UPDATE rates SET rate = rate_sum() RETURNING rate, rate_sum();
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql AS 'SELECT sum(rate) FROM rates'; CREATE FUNCTION twice_total() RETURNS NUMERIC LANGUAGE sql AS 'SELECT 2 * rate_sum()'; CREATE FUNCTION bound() RETURNS NUMERIC LANGUAGE sql RETURN (SELECT sum(rate) FROM rates); CREATE TEMP TABLE rates AS SELECT 7 AS rate; SELECT rate_sum(), public.twice_total(), bound(); SELECT * FROM rate_sum(); CREATE TEMP TABLE copied AS SELECT rate_sum(); TABLE copied;
 -- expect: error
 CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LANGUAGE sql IMMUTABLE AS $$ SELECT round(net * (1 + rate), 2) $$; SELECT gross('a'::text);
 CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LANGUAGE sql IMMUTABLE AS $$ SELECT round(net * (1 + rate), 2) $$; SELECT gross();
@@ -19,9 +29,12 @@ CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LAN
 CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LANGUAGE sql IMMUTABLE AS $$ SELECT round(net * (1 + rate), 2) $$; CREATE FUNCTION gross(net NUMERIC, rate NUMERIC DEFAULT 0.2) RETURNS NUMERIC LANGUAGE sql IMMUTABLE AS $$ SELECT round(net * (1 + rate), 2) $$;
 CREATE FUNCTION f() RETURNS INT LANGUAGE sql AS 'SELECT missing FROM users';
 -- expect: answer or refusal
-CREATE FUNCTION twice(x FLOAT8) RETURNS BOOLEAN LANGUAGE sql AS 'SELECT x = x'; SELECT twice(random()) FROM users;
 CREATE FUNCTION find_email(key BIGINT) RETURNS TEXT LANGUAGE sql AS 'SELECT email FROM users WHERE id = key'; SELECT find_email(count(*)) FROM users;
 CREATE FUNCTION find_email(key BIGINT) RETURNS TEXT LANGUAGE sql AS 'SELECT email FROM users WHERE id = key'; SELECT id, find_email(row_number() OVER (ORDER BY id)) FROM users;
-CREATE FUNCTION make_key() RETURNS UUID LANGUAGE sql AS 'SELECT gen_random_uuid() AS key'; SELECT count(DISTINCT make_key()) FROM users;
-CREATE FUNCTION square(x FLOAT8) RETURNS FLOAT8 LANGUAGE sql AS 'SELECT x * x'; SELECT count(DISTINCT square(random())) FROM users;
 CREATE FUNCTION f(n INT) RETURNS INT LANGUAGE sql AS 'SELECT 1'; CREATE OR REPLACE FUNCTION f(n INT) RETURNS INT LANGUAGE sql AS 'SELECT CASE WHEN n < 1 THEN 1 ELSE n * f(n - 1) END'; SELECT f(3);
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql AS 'SELECT sum(rate) FROM rates'; UPDATE rates SET rate = rate_sum() RETURNING rate;
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql AS 'SELECT sum(rate) FROM rates'; INSERT INTO rates VALUES ('A', rate_sum()), ('B', rate_sum()) RETURNING rate;
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql AS 'SELECT sum(rate) FROM rates'; DELETE FROM rates WHERE currency = 'USD' RETURNING rate_sum();
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql AS 'SELECT sum(rate) FROM rates'; DELETE FROM rates WHERE rate * 3 > rate_sum() RETURNING currency;
+CREATE FUNCTION rate_sum() RETURNS NUMERIC LANGUAGE sql AS 'SELECT sum(rate) FROM rates'; CREATE VIEW v AS SELECT rate_sum(); CREATE TEMP TABLE rates AS SELECT 7 AS rate; TABLE v;
+CREATE FUNCTION square(x FLOAT8) RETURNS FLOAT8 LANGUAGE sql AS 'SELECT x * x'; SELECT count(DISTINCT square((SELECT random()))) FROM users;

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "dialect/catalog/source_text.h"
+#include "dialect/catalog/sql_function.h"
 #include "dialect/schema.h"
 #include "dialect/syntax/object_positions.h"
 #include "dialect/syntax/search_path.h"
@@ -20,8 +23,15 @@ class NameQualifier {
   // The result has no search path, and no TEMPORARY. Throws SqlException.
   std::string qualify_names(const TextWithPath& statement);
 
+  // The query of `function` as a call evaluates it. Only the path of `caller` counts, which may be empty for
+  // the default.
+  std::string qualify_body(const SqlFunction& function, const TextWithPath& caller);
+
   // Required after every schema change, and after its rollback.
-  void clear() { existence_.clear(); }
+  void clear() {
+    existence_.clear();
+    dependent_functions_.clear();
+  }
 
  private:
   struct Path {
@@ -29,6 +39,18 @@ class NameQualifier {
     std::vector<std::string> schemas;  // Those that exist.
   };
 
+  // The functions whose bodies name other objects under a path than under the default, in lower case.
+  struct DependentFunctions {
+    std::set<std::string> stored_names;
+    std::set<std::string> redirected_names;  // Without schemas, of those in which such an object exists.
+  };
+
+  Path parse_path(const TextWithPath& statement);
+  const DependentFunctions& get_dependent_functions(const TextWithPath& statement);
+  // Passes the path to each call of such a function, inside the name of its schema: see split_search_path.
+  void mark_function_calls(const TextWithPath& statement, const TokenCursor& cursor,
+                           std::vector<TextEdit>& edits);
+  void check_stored_calls(const TextWithPath& statement, const std::string& qualified_text);
   bool has_object(NameRole role, const std::string& stored_name);
   // Returns the empty text if the name needs none.
   std::string choose_schema(const Path& path, NameRole role, const std::string& name);
@@ -37,6 +59,7 @@ class NameQualifier {
   Schema& schema_;
   // By role and stored name. kCreated stands for a schema.
   std::map<std::pair<NameRole, std::string>, bool> existence_;
+  std::map<std::string, DependentFunctions> dependent_functions_;  // By temporary schema and path.
 };
 
 }  // namespace quorate::sql

@@ -1,4 +1,4 @@
-#include "sql/schema/name_qualifier.h"
+#include "dialect/catalog/name_qualifier.h"
 
 #include <absl/functional/function_ref.h>
 #include <fmt/format.h>
@@ -7,7 +7,10 @@
 #include "dialect/catalog/object_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/signatures/overloads.h"
+#include "dialect/signatures/volatility.h"
 #include "dialect/syntax/identifiers.h"
+#include "dialect/syntax/statement_parsers.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -43,12 +46,22 @@ void check_sequence_arguments(const TokenCursor& cursor) {
     const Token& argument = cursor.get_token(index + 2);
     const bool is_literal =
         argument.kind == TokenKind::kString && cursor.get_token(index + 3).is_any({")", ",", "::"});
-    if (cursor.get_token(index).is_any({"nextval", "setval", "pg_get_serial_sequence"}) &&
+    if (cursor.get_token(index).is_any({"nextval", "setval", "currval", "pg_get_serial_sequence"}) &&
         cursor.get_token(index + 1).is("(") && !is_literal &&
         !argument.is_any({"pg_get_serial_sequence", "pg_catalog"}))
       cursor.throw_unsupported(index, "a computed name of a sequence under this search_path",
                                "Write the name as a string.");
   }
+}
+
+// False for a statement that stores its calls, or only names functions.
+bool evaluates_calls(TokenCursor cursor) {
+  if (!cursor.accept_token("CREATE"))
+    return !cursor.peek_token().is_any({"ALTER", "DROP", "COMMENT", "GRANT", "REVOKE"});
+  skip_terms_until(cursor, {"TABLE", "VIEW", "FUNCTION", "TRIGGER", "AS"});
+  if (!cursor.accept_token("TABLE")) return false;
+  skip_terms_until(cursor, {"AS"});
+  return cursor.peek_token().is("AS");
 }
 
 // The statements of DO run without the path. Throws 0A000 if a name or a string in its body needs a schema.
@@ -74,14 +87,13 @@ bool NameQualifier::has_object(NameRole role, const std::string& stored_name) {
   using enum ObjectKind;
   std::pair key(role, to_lower(stored_name));
   if (const auto found = existence_.find(key); found != existence_.end()) return found->second;
-  if (existence_.size() >= kMaxCachedNameCount) clear();
+  if (existence_.size() >= kMaxCachedNameCount) existence_.clear();
   const std::optional<CatalogEntry> entry =
       role == NameRole::kRelation
           ? schema_.find_catalog_entry({kTable, kView, kIndex, kKey, kSequence}, stored_name)
-          : schema_.find_catalog_entry({role == NameRole::kType       ? kEnum
-                                        : role == NameRole::kFunction ? kFunction
-                                                                      : kSchema},
-                                       stored_name);
+      : role == NameRole::kType
+          ? schema_.find_catalog_entry({kEnum, kDomain}, stored_name)
+          : schema_.find_catalog_entry({role == NameRole::kFunction ? kFunction : kSchema}, stored_name);
   return existence_[std::move(key)] = entry.has_value();
 }
 
@@ -109,11 +121,121 @@ std::string NameQualifier::qualify_relation_text(const Path& path, const Token& 
   return schema.empty() ? "" : quote_literal(format_identifier(schema) + "." + text);
 }
 
-std::string NameQualifier::qualify_names(const TextWithPath& statement) {
+NameQualifier::Path NameQualifier::parse_path(const TextWithPath& statement) {
   Path path{std::string(statement.temporary_schema), parse_search_path(statement.path, "")};
   std::erase_if(path.schemas, [&](const std::string& name) {
     return name != kPublicSchema && name != kTemporarySchemaAlias && !has_object(NameRole::kCreated, name);
   });
+  return path;
+}
+
+std::string NameQualifier::qualify_body(const SqlFunction& function, const TextWithPath& caller) {
+  const std::string_view path = function.search_path ? *function.search_path : caller.path;
+  if (!function.has_string_body || path.empty()) return function.query;
+  return qualify_names({function.query, caller.temporary_schema, path});
+}
+
+const NameQualifier::DependentFunctions& NameQualifier::get_dependent_functions(
+    const TextWithPath& statement) {
+  const std::string key = append_search_path("", statement.temporary_schema, statement.path);
+  if (const auto found = dependent_functions_.find(key); found != dependent_functions_.end())
+    return found->second;
+  if (dependent_functions_.size() >= kMaxCachedNameCount) dependent_functions_.clear();
+  DependentFunctions dependent;
+  std::vector<std::pair<std::string, SqlFunction>> functions;
+  for (const CatalogEntry& entry : schema_.list_catalog_entries(0, ObjectKind::kFunction))
+    functions.emplace_back(to_lower(entry.name), parse_sql_function(entry));
+  std::set<std::string> called_names;
+  const auto add_function = [&](const std::string& stored_name, bool is_redirected) {
+    const std::string name = split_stored_name(schema_, stored_name).name;
+    called_names.insert(name);
+    const bool is_new = dependent.stored_names.insert(stored_name).second;
+    return (is_redirected && dependent.redirected_names.insert(name).second) || is_new;
+  };
+  for (const auto& [stored_name, function] : functions) {
+    if (!function.has_string_body) continue;
+    const Path path = parse_path(
+        {"", statement.temporary_schema, function.search_path ? *function.search_path : statement.path});
+    const Path usual_path = parse_path({"", "", function.search_path.value_or("public")});
+    const TokenCursor body(function.query);
+    for (const auto& [index, role, has_schema] : list_object_positions(body)) {
+      const bool is_text = role == NameRole::kRelationText;
+      const NameRole name_role = is_text ? NameRole::kRelation : role;
+      const std::string name =
+          is_text ? unquote_token(body.get_token(index)) : fold_identifier(body.get_token(index));
+      const std::string schema = has_schema ? "" : choose_schema(path, name_role, name);
+      if (!has_schema && schema != choose_schema(usual_path, name_role, name))
+        add_function(stored_name, has_object(name_role, schema + "." + name));
+    }
+  }
+  for (bool has_added = !called_names.empty(); std::exchange(has_added, false);) {
+    for (const auto& [stored_name, function] : functions) {
+      if (calls_any(function.query, called_names))
+        has_added |= add_function(stored_name, calls_any(function.query, dependent.redirected_names));
+    }
+  }
+  return dependent_functions_[key] = std::move(dependent);
+}
+
+void NameQualifier::mark_function_calls(const TextWithPath& statement, const TokenCursor& cursor,
+                                        std::vector<TextEdit>& edits) {
+  const std::set<std::string>& names = get_dependent_functions(statement).stored_names;
+  for (uint32_t index = 0; !names.empty() && index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    const uint32_t begin = cursor.get_token(index - 1).is(".") ? index - 2 : index;
+    if (!token.is_identifier() || !cursor.get_token(index + 1).is("(") ||
+        cursor.get_token(begin - 1).is_any({"INTO", "AS", "CALL", "COPY", "WITH"}))
+      continue;
+    QualifiedName name{
+        begin != index ? fold_identifier(cursor.get_token(begin))
+                       : choose_schema(parse_path(statement), NameRole::kFunction, fold_identifier(token)),
+        fold_identifier(token)};
+    if (name.schema.empty()) name.schema = kPublicSchema;
+    if (!names.contains(to_lower(name.get_stored_name()))) continue;
+    std::erase_if(edits, [&](const TextEdit& edit) { return edit.range.begin == begin; });
+    edits.push_back({{begin, index + 1},
+                     fmt::format("{}.{}",
+                                 quote_identifier(append_search_path(name.schema, statement.temporary_schema,
+                                                                     statement.path)),
+                                 token.text)});
+  }
+}
+
+// A view, a default, a check or a trigger holds the body of a function with the names of the default path.
+void NameQualifier::check_stored_calls(const TextWithPath& statement, const std::string& qualified_text) {
+  const std::set<std::string>& names = get_dependent_functions(statement).redirected_names;
+  if (names.empty()) return;
+  TokenCursor cursor(qualified_text);
+  const bool may_write = cursor.peek_token().is_any({"INSERT", "UPDATE", "DELETE", "MERGE", "WITH", "COPY"});
+  std::vector<const Table*> tables;
+  for (const ObjectPosition& position : list_object_positions(cursor)) {
+    cursor.set_index(position.index);
+    const Table* table =
+        position.role == NameRole::kRelation ? schema_.find_table(read_object_name(cursor)) : nullptr;
+    if (table == nullptr) continue;
+    tables.push_back(table);
+    std::ranges::copy(list_read_tables(table->view_sql, schema_), std::back_inserter(tables));
+  }
+  for (const Table* table : tables) {
+    const auto relation = schema_.find_catalog_entry({ObjectKind::kTable, ObjectKind::kView}, table->name);
+    if (!relation) continue;
+    std::vector<CatalogEntry> entries =
+        may_write ? schema_.list_catalog_entries(relation->oid, std::nullopt) : std::vector<CatalogEntry>();
+    entries.push_back(*relation);
+    if (std::ranges::none_of(entries,
+                             [&](const CatalogEntry& entry) { return calls_any(entry.source, names); }))
+      continue;
+    throw SqlException(Error{
+        .sqlstate = sqlstate::kFeatureNotSupported,
+        .message = fmt::format("using \"{}\" is not supported here: it calls a function whose body names "
+                               "another object under this search_path or beside these temporary tables",
+                               table->name),
+        .hint = "Qualify the names in the function's body, or define the function with SET search_path."});
+  }
+}
+
+std::string NameQualifier::qualify_names(const TextWithPath& statement) {
+  const Path path = parse_path(statement);
   const TokenCursor cursor(statement.text);
   const bool starts_with_public = !path.schemas.empty() && path.schemas.front() == kPublicSchema;
   if (!starts_with_public) check_sequence_arguments(cursor);
@@ -163,15 +285,16 @@ std::string NameQualifier::qualify_names(const TextWithPath& statement) {
       cursor.throw_error(index, sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
     if (!is_temporary && path.schemas.front() == kTemporarySchemaAlias)
       cursor.throw_unsupported(index, "a search_path that starts with pg_temp", "Write CREATE TEMPORARY.");
-    if (!starts_with_public && cursor.get_token(index - 1).is("FUNCTION"))
-      cursor.throw_unsupported(index, "CREATE FUNCTION under this search_path",
-                               "Qualify its name, and the names in its body.");
     if (is_temporary || !starts_with_public)
       add_schema(index, is_temporary ? path.temporary_schema : path.schemas.front());
   }
   const bool drops_on_commit = is_temporary && remove_commit_action(cursor, edits);
+  const bool runs_calls = evaluates_calls(cursor);
+  if (runs_calls) mark_function_calls(statement, cursor, edits);
   std::ranges::sort(edits, {}, [](const TextEdit& edit) { return edit.range.begin; });
-  return apply_text_edits(cursor, edits).append(drops_on_commit ? kDropOnCommitComment : "");
+  std::string text = apply_text_edits(cursor, edits);
+  if (runs_calls) check_stored_calls(statement, text);
+  return text.append(drops_on_commit ? kDropOnCommitComment : "");
 }
 
 }  // namespace quorate::sql

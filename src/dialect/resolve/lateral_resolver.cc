@@ -1,0 +1,107 @@
+// Resolves a LATERAL subquery in FROM. One that only joins, filters and computes is inlined, so that the
+// planner can join its tables by any condition. Any other runs for each outer row, as the argument of a
+// virtual table.
+#include <fmt/ranges.h>
+
+#include "dialect/functions/row_functions.h"
+#include "dialect/lower/function_calls.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/resolve/scan_columns.h"
+#include "dialect/syntax/table_names.h"
+
+namespace quorate::sql {
+namespace {
+
+bool is_column_of(std::span<const Source> sources, size_t identity) {
+  return std::ranges::any_of(sources, [&](const Source& source) {
+    return std::ranges::any_of(source.columns, [&](const ResolvedColumn& column) {
+      return column.get_identity() == identity && column.substitute.empty();
+    });
+  });
+}
+
+// A condition that fails only if an outer join has replaced the row of `sources` with NULLs, or the empty
+// text.
+std::string find_presence_test(std::span<const Source> sources) {
+  for (const Source& source : sources) {
+    if (std::string test = source.format_presence_test(); !test.empty() && !source.is_null_extended)
+      return test;
+  }
+  return "";
+}
+
+}  // namespace
+
+std::optional<Resolver::InlinedQuery> Resolver::split_plain_query(const Query& query,
+                                                                  const QueryResult& result) {
+  if (!result.inlined_sources || query.blocks.size() > 1 || !query.common_tables.empty() ||
+      query.has_limit_clause || !query.locking_clauses.empty())
+    return std::nullopt;
+  const QueryBlock& block = query.blocks.front();
+  const std::string presence_test = find_presence_test(*result.inlined_sources);
+  const bool has_outer_join = has_token(cursor_.get_text(), [](const Token& token, const Token&) {
+    return token.is_any({"LEFT", "RIGHT", "FULL"});
+  });
+  InlinedQuery parts{.tables = rewriter_.render_range({block.source_range.begin + 1, block.from_end})};
+  if (!block.conditions.empty()) parts.condition = rewriter_.render_range(block.conditions.front().range);
+  for (const Source& source : *result.inlined_sources) parts.table_names.push_back(source.get_sql_name());
+  for (const OutputColumn& output : result.parts.front().outputs) {
+    const Expression& value = *output.expression;
+    const std::string sql = rewriter_.render_range(value.range);
+    // SQLite assigns an aggregate to a query by the columns that it reads, so each value must read one.
+    const bool reads_inner_table = std::ranges::any_of(parts.table_names, [&](const std::string& name) {
+      return sql.find(quote_identifier(name) + ".") != std::string::npos;
+    });
+    const bool is_plain =
+        value.kind == ExpressionKind::kColumn && is_column_of(*result.inlined_sources, value.identity);
+    const bool needs_test = !is_plain && (has_outer_join || !reads_inner_table);
+    if (needs_test && presence_test.empty()) return std::nullopt;
+    parts.values.push_back(needs_test ? fmt::format("iif({}, {}, NULL)", presence_test, sql)
+                                      : "(" + sql + ")");
+  }
+  return parts;
+}
+
+void Resolver::resolve_lateral_query(TableReference& table, Source& source, Scope& scope) {
+  const size_t earlier_reference_count = scope.progress.reference_count;
+  const CallCounts earlier_counts = call_counts_;
+  const TokenRange range = table.query->range;
+  // Its condition needs an ON clause, and a trigger's * must follow its tables.
+  const bool may_inline = cursor_.get_token(range.begin - 3).is_any({",", "JOIN"}) &&
+                          cursor_.get_token(range.begin - 2).is("LATERAL") && (!is_stored_ || is_view_);
+  has_renamed_columns_ |= may_inline;
+  std::optional<InlinedQuery> inlined;
+  source.columns =
+      resolve_query(*table.query, scope, {.is_table = true, .inlined = may_inline ? &inlined : nullptr});
+  if (scope.progress.reference_count == earlier_reference_count) return;
+  if (call_counts_.effect_count != earlier_counts.effect_count)
+    refuse_effect(range.begin, "in an item of FROM that refers to an earlier one");
+  const bool is_volatile = call_counts_.volatile_count != earlier_counts.volatile_count;
+  if (inlined && !is_volatile) {
+    rewriter_.overwrite_range(
+        {range.begin - 1, std::max(range.end + 1, table.alias_range.end)},
+        inlined->table_names.size() == 1 ? inlined->tables : "(" + inlined->tables + ")");
+    table.alias_range = {};
+    for (size_t index = 0; index < source.columns.size(); ++index) {
+      source.columns[index].substitute = std::move(inlined->values[index]);
+      source.columns[index].folding = Folding::kNone;
+    }
+    source.join_condition = std::move(inlined->condition);
+    std::ranges::move(inlined->table_names, std::back_inserter(scope.hidden_names));
+    return;
+  }
+
+  std::vector<std::string> names;
+  std::ranges::transform(source.columns, std::back_inserter(names), &ResolvedColumn::sql_name);
+  name_scan_columns(source.columns, names.size(), range.begin, cursor_);
+  // See patches/sqlite/volatile-repeat.patch.
+  const bool must_repeat = is_volatile && has_name(cursor_.get_text(range), kFunctionResultAlias);
+  rewriter_.wrap_range({range.begin - 1, range.end}, std::string(kFunctionTableName), "");
+  rewriter_.wrap_range(
+      range,
+      fmt::format("quorate_pack({}, 'packed_rows', 1, {}((SELECT quorate_pack_rows({}) FROM (", names.size(),
+                  must_repeat ? "quorate_repeat" : "", quote_identifiers(names)),
+      "))))");
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,21 @@
+-- expect: answer
+SELECT u.id, total FROM users u JOIN LATERAL (SELECT user_id, u.budget + amount AS total FROM expenses) e ON e.user_id = u.id;
+SELECT * FROM users u, LATERAL (SELECT *, u.id, 1 AS one FROM reports WHERE user_id = u.id) r;
+SELECT * FROM users u LEFT JOIN LATERAL (SELECT title, u.email, 1 AS one, coalesce(title, '-') FROM reports u2 WHERE user_id = u.id OR user_id IS NULL) r ON one = 1 OR false;
+SELECT email, r FROM users u LEFT JOIN LATERAL (SELECT id, u.id + 1 AS next FROM reports WHERE user_id = u.id) r ON true;
+SELECT * FROM users u JOIN LATERAL (SELECT user_id AS id, title FROM reports WHERE id > u.id + 9) r USING (id);
+SELECT * FROM users NATURAL LEFT JOIN LATERAL (SELECT user_id AS id FROM reports WHERE id > users.id + 9) r;
+SELECT a, b, name FROM users CROSS JOIN LATERAL (SELECT name, id FROM users u WHERE u.manager_id = users.id) u (a, b) ORDER BY b, 1;
+SELECT email, x.title, rates.rate, reports.id FROM users, LATERAL (SELECT title, currency FROM reports JOIN expenses ON report_id = reports.id WHERE reports.user_id = users.id) x JOIN rates USING (currency), reports WHERE reports.id = 10;
+SELECT email, one, title FROM users u JOIN LATERAL (SELECT 1 AS one, id FROM reports WHERE user_id = u.id) r ON true RIGHT JOIN reports o ON o.id = r.id + 1;
+SELECT email, one, k FROM users u LEFT JOIN LATERAL (SELECT 1 AS one, k FROM (SELECT user_id AS k FROM expenses) e WHERE k = u.id) r ON true;
+SELECT one, sum(n), count(*), (SELECT sum(one)) FROM users u, LATERAL (SELECT 1 AS one, u.id + version AS n FROM reports) r GROUP BY one ORDER BY one;
+SELECT u.id, b.n FROM users u, LATERAL (SELECT id, u.id * 2 AS n FROM reports WHERE user_id = u.id) a, LATERAL (SELECT a.n + cents AS n FROM expenses WHERE report_id = a.id) b;
+SELECT u.id, n FROM users u, LATERAL (SELECT (SELECT count(*) FROM expenses WHERE report_id = r.id AND cents > $1) + u.id AS n FROM reports r, rates WHERE rate = $2) x WHERE n > 1 \bind '100' '1';
+SELECT u.id, x FROM users u, LATERAL (SELECT x FROM generate_series(1, u.id) x WHERE x > 1) s;
+SELECT u.id, rate FROM users u LEFT JOIN LATERAL (SELECT rate FROM reports r LEFT JOIN rates ON rate > r.version WHERE user_id = u.id) s ON true;
+SELECT id, (SELECT count(*) FROM reports r, LATERAL (SELECT cents FROM expenses WHERE report_id = r.id AND user_id = u.id) e) FROM users u;
+CREATE VIEW v AS SELECT u.id, title FROM users u, LATERAL (SELECT title FROM reports WHERE user_id = u.id) r; ALTER TABLE reports RENAME title TO subject; TABLE v;
+UPDATE rates SET rate = n FROM users u, LATERAL (SELECT u.id + version AS n FROM reports WHERE user_id = u.id AND id = 10) r WHERE currency = 'USD' RETURNING rate, n;
+-- expect: answer or refusal
+UPDATE users SET name = title FROM LATERAL (SELECT title FROM reports WHERE user_id = users.id) r;
