@@ -105,3 +105,14 @@ def test_index_serves_a_condition_outside_a_lateral_subquery(connection, unique_
     plan = connection.execute(f"""EXPLAIN QUERY PLAN SELECT total FROM {unique_name} a JOIN LATERAL
         (SELECT id, a.n + n AS total FROM {unique_name}) b ON b.id = a.id""").fetchall()
     assert any(row[3].startswith("SEARCH") for row in plan)
+
+
+@pytest.mark.parametrize("key, value", [
+    ("lower(name)", "a.name"), ("wide", "a.narrow")])
+def test_index_of_another_form_serves_a_join(connection, unique_name, key, value):
+    connection.execute(f"""
+        CREATE TABLE {unique_name} (name TEXT, wide NUMERIC(19,4), narrow NUMERIC(12,2), day DATE);
+        CREATE INDEX {unique_name}_index ON {unique_name} ({key})""")
+    plan = connection.execute(f"""EXPLAIN QUERY PLAN
+        SELECT (SELECT count(*) FROM {unique_name} WHERE {key} = {value}) FROM {unique_name} a""").fetchall()
+    assert any(f"INDEX {unique_name}_index (" in row[3] for row in plan)

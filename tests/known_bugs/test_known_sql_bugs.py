@@ -25,17 +25,6 @@ def test_index_serves_comparison_with_double(connection, unique_name, condition)
     assert plan[0][3].startswith("SEARCH")
 
 
-@pytest.mark.parametrize("key, value", [
-    ("lower(name)", "a.name"), ("wide", "a.narrow")])
-def test_index_serves_a_join(connection, unique_name, key, value):
-    connection.execute(f"""
-        CREATE TABLE {unique_name} (name TEXT, wide NUMERIC(19,4), narrow NUMERIC(12,2), day DATE);
-        CREATE INDEX {unique_name}_index ON {unique_name} ({key})""")
-    plan = connection.execute(f"""EXPLAIN QUERY PLAN
-        SELECT (SELECT count(*) FROM {unique_name} WHERE {key} = {value}) FROM {unique_name} a""").fetchall()
-    assert any(f"INDEX {unique_name}_index (" in row[3] for row in plan)
-
-
 def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_name):
     connection.execute("""
         CREATE TABLE {0} (id INT PRIMARY KEY); INSERT INTO {0} VALUES (1), (2);

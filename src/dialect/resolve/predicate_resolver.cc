@@ -3,6 +3,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/call_template.h"
+#include "dialect/resolve/indexed_equality.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
 
@@ -133,7 +134,15 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
       return;
     const uint32_t parameter_number = get_untyped_parameter_number(*fields.front());
     infer_field_types(comparison, fields);
-    const std::string range = format_local_time_range(comparison);
+    std::string range = format_local_time_range(comparison);
+    if (const Clause clause = scope.progress.clause;
+        scope.block != nullptr && !has_rows &&
+        (clause == Clause::kWhere || clause == Clause::kJoinCondition)) {
+      const std::string equality =
+          format_indexed_equality(comparison, *scope.block, context_.schema, cursor_, rewriter_);
+      if (!equality.empty()) expansion_.add_copy({expansion_.get_node_count() - earlier_node_count});
+      range += equality;
+    }
     if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
     if (has_rows) {
       if (!is_text_type(fields.front()->get_type()) && has_mixed_pairs(fields)) {
