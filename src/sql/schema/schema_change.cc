@@ -4,6 +4,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "sql/long_changes/change_claims.h"
 #include "sql/procedure.h"
 #include "sql/schema/analysis.h"
 #include "sql/schema/definition_sources.h"
@@ -13,6 +14,7 @@
 #include "sql/schema/function_definition.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/materialized_views.h"
+#include "sql/schema/index_fill.h"
 #include "sql/schema/name_checks.h"
 #include "sql/schema/named_objects.h"
 #include "sql/schema/object_drop.h"
@@ -100,6 +102,7 @@ std::string run_definition(TransactionContext& context, StatementPlan& plan, std
       {"CREATE DATABASE", create_database},
       {"DROP DATABASE", drop_database},
       {"COMMENT", set_comment},
+      {"REINDEX", run_reindex},
       {"CREATE FUNCTION", create_function},
       {"ALTER FUNCTION", alter_function},
       {"GRANT", change_privileges},
@@ -228,6 +231,7 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
         context.effects.add_values(text);
     }
     context.schema.clear();
+    undo_outdated_changes(context);
     if (procedure != nullptr)
       record_existence(context, ObjectKind::kProcedure, procedure->name,
                        context.schema.find_procedure(procedure->name) != nullptr);
