@@ -102,11 +102,10 @@ class Dropper {
 
   void drop_dependent(const std::string& change, ObjectKind kind, const std::string& name) {
     const std::optional<CatalogEntry> entry = store_.find_entry({kind}, name);
-    if (!entry) return;
-    const bool is_query = is_materialized_query(*entry);
+    const bool is_query = entry && is_materialized_query(*entry);
     check_may_drop(change, is_query ? "materialized view" : describe_kind(kind),
                    is_query ? get_materialized_name(name) : name);
-    drop_entry(*entry);
+    if (entry) drop_entry(*entry);
   }
 
   void release_relation(const CatalogEntry& relation, const std::string& change) {
