@@ -102,6 +102,21 @@ The 46 files are `FILE_NAMES` in `tools/differential/regression.py`. Of 9,923 st
 7,012 agree, 1,096 are refused, 1,775 need a refused statement and 40 differ; 20 invalid ones are accepted. The earlier
 5,626 of 7,194 used another denominator, so the two figures are not comparable.
 
-Of the 40, 21 read the catalog (9 are the text of `pg_get_viewdef`, which also shows the internal name of a temporary
-schema), 15 are window queries whose ORDER BY has ties (7 of them classified by their text only), 2 are the last digit
-of `cbrt`, and 2 follow a rolled-back statement that consumed a sequence value in PostgreSQL.
+Of the 40, 21 read the catalog, 15 are window queries whose ORDER BY has ties, 2 are the last digit of `cbrt`, and 2 followed a rolled-back statement
+that consumed a sequence value in PostgreSQL.
+
+## No unexplained difference in the regression files
+
+A list of accepted statements would hide a later wrong answer in one of them. So `tools/differential/unspecified.py` has checks that ask PostgreSQL to confirm
+Quorate's rows, and `tests/differential/test_unspecified.py` shows that they reject wrong rows.
+
+| explanation | check |
+| --- | --- |
+| ties in a window's order | PostgreSQL gives each of Quorate's rows for some shuffle of the input. For two windows with different orders, each window's value is confirmed on its own, since PostgreSQL's second sort keeps the first one's ties. |
+| another text of a view | PostgreSQL creates the view from Quorate's text, and prints it exactly as the original. This found a temporary schema's internal name, a lost column list and `TABLE x`. |
+| the last digit of `cbrt` | The relative difference is below 1e-15. PostgreSQL takes it from the C library. |
+| a constant that only the planner evaluates, or a TOAST table | PostgreSQL agrees once that term is replaced. |
+| the reported version | PostgreSQL 15, which Quorate reports, gives Quorate's answer. |
+| a documented extension | The error is one of four that docs/sql.md lists as accepted. They are kept for programs of earlier releases, and are the only invalid statements that run. |
+
+The other differences were fixed: `enumsortorder`, `relpersistence`, the system tables in `pg_class`, the internal triggers of foreign keys, and `regclass` inside a record.

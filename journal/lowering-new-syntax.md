@@ -29,6 +29,11 @@ So a lateral subquery becomes a correlated scalar subquery that packs its rows i
 - A call that refers to no earlier table is wrapped in a subquery. SQLite builds no automatic index on a virtual table, and would call the function again for each outer row.
 - A set-returning call in a select list moves to `FROM`. If the query is grouped, the grouping first moves into a subquery, by the lowering of a single grouping set.
 
+That made an equality join through `LATERAL` quadratic, because the subquery's tables were scanned for each outer row: a timeout at 3 s for 20,000 rows.
+A subquery that only joins, filters and computes is now inlined, and takes 11 ms against PostgreSQL's 6. Its condition moves into the `ON` clause, and its
+select list replaces the references. Under an outer join, a computed value is guarded by a test that the inner row is present. SQLite's own flattener could not
+be used, since it resolves a `FROM` subquery without its siblings' names. A subquery with grouping, a limit or a volatile call still runs for each outer row.
+
 ## Writes in `WITH`
 
 Each common table up to the last write is a statement of its own, whose rows are a packed parameter of the later ones. In PostgreSQL no part sees another's changes.

@@ -6,6 +6,6 @@
 
 **Cause.** The lowering gives the source's name to a `WITH` query that has those columns, and makes a select list of the values.
 
-**Fix.** The resolver hides the added columns, and the lowering refuses those calls. A window function in a `WHEN` condition is still accepted.
+**Fix.** The resolver hides the added columns, and the lowering refuses those calls. It also refuses them in a `WHEN` condition. `RETURNING` of an `INSERT` action gets the source's columns from the source row, and not by their names.
 
 **Test.** `tests/drivers/agreement/merge_and_returning.sql`.

@@ -89,12 +89,6 @@ def run_sqlalchemy(directory: Path, pytest_arguments: list[str], is_postgres: bo
     # The setup creates the extensions citext and hstore, which Quorate lacks and this suite does not use.
     setup_file = directory / "sqlalchemy/lib/sqlalchemy/dialects/postgresql/provision.py"
     setup_file.write_text(setup_file.read_text().replace(" in _extensions:", " in []:"))
-    # The fixture of all reflection tests creates a materialized view unless the requirement is closed.
-    (directory / "sqlalchemy/quorate_requirements.py").write_text(
-        "from sqlalchemy.testing import exclusions\nfrom test.requirements import DefaultRequirements\n"
-        "class Requirements(DefaultRequirements):\n    materialized_views = exclusions.closed()\n")
-    (directory / "sqlalchemy/test.cfg").write_text(
-        "[sqla_testing]\nrequirement_cls = quorate_requirements:Requirements\n")
     with run_database(is_postgres) as connection_string:
         with psycopg.connect(connection_string) as connection:
             connection.execute("CREATE SCHEMA test_schema; CREATE SCHEMA test_schema_2")
