@@ -140,3 +140,9 @@ So the gains of execution in groups, which `engine_benchmark` shows, do not appe
 
 To see whether the shared disk causes that tail, three bursts of 73473bda with the data in memory alternated with three on the disk. The host stole 6 to 9 CPUs in all six, so they do not answer it.
 A flush had a p99 of 2 ms in memory and of 55 to 67 ms on the disk, to which each node wrote 1.5 KB a command. But the commit p99 was 133 to 4,591 ms in memory, and 494 to 2,167 on the disk.
+
+## Third run
+
+The second run left two questions that need a disk and eight CPUs for each node, since one machine holds at most three such nodes on its one disk.
+Which of nine candidate changes shortens a follower's replay of a batch? One run switches each of them every 5 s, so that all are compared on the same machines.
+And do writes resume within 1 s of the loss of the master's site, now that the master keeps its voters near, and within 15 s of a power loss? The cluster is again six nodes and one client machine for each site.
