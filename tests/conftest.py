@@ -3,4 +3,4 @@
 import pytest
 
 pytest.register_assert_rewrite("support")
-pytest_plugins = ["support.fixtures", "support.scheduling"]
+pytest_plugins = ["support.disk_space", "support.fixtures", "support.scheduling"]
