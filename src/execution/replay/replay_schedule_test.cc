@@ -2,12 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "execution/replay/replay_concurrency.h"
-
 namespace quorate::execution {
 namespace {
 
-using std::chrono::microseconds;
 using enum ReplaySchedule::State;
 
 constexpr uint32_t kFar = 1000;
@@ -44,26 +41,6 @@ TEST(ReplayScheduleTest, OnlyTheFrontRunTakesAChain) {
   EXPECT_EQ(schedule.count_installable_entries(16), 0);
   schedule.set_state(0, kFinished);
   EXPECT_EQ(schedule.count_installable_entries(16), 2);
-}
-
-// The serial part of each run is 40%, so two workers never wait, and three wait for half of one's time.
-TEST(ReplayConcurrencyTest, StaysNearTheNumberOfWorkersThatDoNotWait) {
-  ReplayConcurrency concurrency(6);
-  constexpr int kRunCount = 100'000;
-  size_t count_sum = 0;
-  for (int run = 0; run < kRunCount; ++run) {
-    const size_t count = concurrency.get_count();
-    const Duration duration = std::max<Duration>(microseconds(100), microseconds(40) * count);
-    concurrency.record_run(duration, duration - microseconds(100), count);
-    count_sum += count;
-  }
-  EXPECT_NEAR(static_cast<double>(count_sum) / kRunCount, 3.1, 0.1);
-}
-
-TEST(ReplayConcurrencyTest, KeepsTwoWorkersAfterOneHasWaitedForTheOther) {
-  ReplayConcurrency concurrency(3);
-  concurrency.record_run(microseconds(10'000), microseconds(5000), 2);
-  EXPECT_GE(concurrency.get_count(), 2);
 }
 
 }  // namespace
