@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "sql/long_changes/change_claims.h"
 
 namespace quorate::sql {
 
@@ -71,6 +72,8 @@ std::string_view describe_kind(ObjectKind kind) {
       return "trigger";
     case kEnum:
       return "type";
+    case kDomain:
+      return "domain";
     case kSchema:
       return "schema";
     case kProcedure:
@@ -96,6 +99,18 @@ void check_relation_name_free(TransactionContext& context, const QualifiedName& 
                        fmt::format("relation {} already exists", quote_for_message(name.name)));
 }
 
+void check_type_name_free(TransactionContext& context, const QualifiedName& name) {
+  check_new_name(context.schema, name);
+  if (context.schema.get_store().find_entry({kEnum, kDomain, kTable, kView}, name.get_stored_name()))
+    throw SqlException(sqlstate::kDuplicateObject,
+                       fmt::format("type {} already exists", quote_for_message(name.name)));
+}
+
+CatalogEntry get_type_entry(TransactionContext& context, const std::string& name) {
+  std::optional<CatalogEntry> domain = context.schema.get_store().find_entry({kDomain}, name);
+  return domain ? std::move(*domain) : get_named_entry(context, kEnum, name);
+}
+
 Translation translate_generated_definition(TransactionContext& context, const std::string& text) {
   Translation translation;
   remove_error_position(
@@ -103,7 +118,8 @@ Translation translate_generated_definition(TransactionContext& context, const st
   return translation;
 }
 
-void run_unchecked_write(TransactionContext& context, const std::string& text) {
+void run_unchecked_write(TransactionContext& context, const std::string& table, const std::string& text) {
+  undo_table_changes(context, table);  // A RowTracker would miss the write.
   context.rows.clear_layouts();
   context.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_TRIGGER, false, [&] {
     context.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {

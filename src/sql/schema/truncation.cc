@@ -4,6 +4,7 @@
 #include "sql/long_changes/garbage.h"
 #include "sql/privilege_check.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/materialized_views.h"
 #include "sql/schema/sequence_definition.h"
 #include "sql/writes/write_plan.h"
 
@@ -25,6 +26,7 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_end();
   for (size_t index = 0; index < tables.size(); ++index) {
     const std::string name = tables[index].name;
+    check_not_materialized(tables[index]);
     check_privileges(context, ObjectKind::kTable, name, kTruncate);
     // Such a trigger may guard a ledger against deletion, and has no counterpart for TRUNCATE.
     if (context.schema.get_traits(name).has_delete_trigger) check_truncate(context.schema, name);
@@ -36,7 +38,7 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
   }
   for (const CatalogEntry& table : tables) {
     detach_large_trees(context, table.name);
-    run_unchecked_write(context, "DELETE FROM " + quote_identifier(table.name));
+    run_unchecked_write(context, table.name, "DELETE FROM " + quote_identifier(table.name));
     if (!restarts) continue;
     for (const CatalogEntry& sequence :
          context.schema.get_store().list_children(table.oid, ObjectKind::kSequence))
