@@ -17,7 +17,7 @@ The plan was to enforce a constraint as `NOT VALID` during its scan. That fails 
 - SQLite checks a constraint only if an update names its columns, so a new key could move a violating row behind the scan.
 - The constraint would have to be hidden from the catalog, from dumps and from every other `ALTER TABLE`.
 
-So hidden triggers record the key of each row that violates the rule after a write, which is normally none, and the statement checks those rows again. No write is refused, and the result is that of running the statement at its commit.
+So hidden triggers record the key of each row that violates the rule after a write, which is normally none, and the master and then the statement check those rows again. No write is refused, and the result is that of running the statement at its commit.
 
 | how to see the writes | verdict |
 | --- | --- |
@@ -37,7 +37,27 @@ The authorizer and `TableTraits` ignore these triggers, so no statement is plann
 The statement renames the table aside and runs its actions on an empty one, which yields the final definition and indexes with the ordinary code. Only then does it copy the rows, or take the shadow's b-trees. So small and large tables
 share everything but the last step. The master copies recorded rows until at most 16,384 remain and their number no longer halves. The statement copies the rest.
 
+The request carries the copy's translation. At first each step translated it, and so called the committed body of a function that the statement's own transaction had replaced: a wrong result, found by reading.
+
 A wrong guess: that the translation of the copy ends with its `FROM` clause, so that a range could be appended. A conversion wraps the query. The source's token is now replaced with a subquery.
+
+## Measurements
+
+Three nodes on loopback with 2 GiB each, on 12 CPUs of a busy machine, without link-time optimization; one run. The table has 3 million rows and one secondary index. Four clients insert and update its rows in a closed loop.
+
+| `ALTER TABLE` | duration | writes a second | their p99 | their maximum |
+| --- | --- | --- | --- | --- |
+| none | | 2,461 | 5.5 ms | 26 ms |
+| `ADD … NOT NULL DEFAULT now()` | 16 ms | 2,540 | 4.4 ms | 9 ms |
+| `DROP` a column | 17 ms | 2,537 | 4.3 ms | 7 ms |
+| `INTEGER` to `BIGINT` | 17 ms | 2,478 | 5.3 ms | 10 ms |
+| `SET NOT NULL` | 0.37 s | 2,398 | 4.8 ms | 7 ms |
+| `ADD CHECK` | 0.47 s | 2,509 | 5.5 ms | 8 ms |
+| `ADD FOREIGN KEY` | 0.96 s | 2,444 | 5.3 ms | 9 ms |
+| `INTEGER` to `NUMERIC` | 30 s | 1,788 | 6.1 ms | 49 ms |
+| `ADD … DEFAULT gen_random_uuid()` | 44 s | 1,739 | 6.8 ms | 56 ms |
+
+The steps of a copy take a third of one thread's time while others commit. No copy has run beside the burst, or on a table larger than the cache.
 
 ## Tests
 

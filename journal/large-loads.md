@@ -32,6 +32,11 @@ that the original still uses gets a new number, and so do its ancestors (`storag
 The original must not change while a fork shares its pages. So other writers of the table wait on the master, without a worker, as do those that could remove a parent key. Readers never wait.
 PostgreSQL lets them write. That would need copy-on-write in both directions, and a log of their changes that the load applies before it publishes, failing on a duplicate key.
 
+A waiting commit keeps its row locks, which the load's block may need. The lock table does not know whose load a write waits for, so it fails any loader that waits for such a write, directly or not.
+Rejected: a lock in that table for each load. Locks end with the master, and a load must outlast it.
+
+`ROLLBACK TO` brings back the row of a load that the block has published, and with it the load's locks, which then stopped the block's own commit. So it also aborts that load, inside the transaction.
+
 ## Measurements
 
 Two million rows, 165 MB as CSV, through `psql` on 12 CPUs of a busy machine; one run each, so only large differences count. Quorate had three nodes on loopback. PostgreSQL 18 had two standbys, one of them synchronous.
@@ -54,9 +59,8 @@ Of 70 variants of a CSV file, as spreadsheets and people write them, none was mi
 
 ## What remains
 
-- Concurrent writers of the loaded table, as above. Their wait ignores `lock_timeout`.
+- Concurrent writers of the loaded table, as above.
 - A large `COPY` into a table that its own block has created, altered or written, other than emptied. It runs as one command if that fits.
 - Deferred constraints are checked at each step, and not at `COMMIT`.
-- A commit that waits for a load keeps its row locks. If the load's block then needs one of them, only a timeout ends the wait.
 - No load above 2.2 GB has run, and none beside the burst.
 - Schema changes. An index build is a load into one fork that starts empty, with the table as its source.

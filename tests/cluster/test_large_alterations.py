@@ -126,6 +126,8 @@ def test_cancelled_change_leaves_nothing(node, phase):
 
 @pytest.mark.parametrize("statement, write", [
     (FOREIGN_KEY, "DELETE FROM owners WHERE id = 5"), (FOREIGN_KEY, "TRUNCATE owners, owners"),
+    (FOREIGN_KEY, "ALTER TABLE owners RENAME TO users"),
+    (FOREIGN_KEY, "ALTER TABLE items RENAME owner_id TO user_id"),
     (FOREIGN_KEY, "ALTER TABLE owners ALTER id TYPE BIGINT USING id + 1"),
     ("ALTER TABLE items ALTER amount TYPE SMALLINT", "UPDATE items SET amount = 40000 WHERE id = 5")])
 def test_write_that_commits_first_fails_the_block_of_a_finished_change(node, statement, write):
@@ -158,6 +160,21 @@ def test_change_follows_the_earlier_statements_of_its_transaction(node, is_inter
             assert error.sqlstate == sqlstate, statements
     assert node.query("SELECT cents, note FROM items WHERE id IN (1, 9) ORDER BY id") == [
         (100, "n1"), (900, "ninth")]
+
+
+def test_rewrite_uses_the_functions_and_labels_of_its_transaction(node):
+    node.query("CREATE FUNCTION convert_amount(amount INTEGER) RETURNS INTEGER RETURN amount;"
+               "CREATE TYPE size AS ENUM ('small'); ALTER TABLE items ADD size TEXT DEFAULT 'small'")
+    run_in_steps(node, "CREATE OR REPLACE FUNCTION convert_amount(amount INTEGER) RETURNS INTEGER RETURN 0;"
+                       "ALTER TABLE items ALTER amount TYPE INTEGER USING convert_amount(amount)")
+    assert node.query("SELECT DISTINCT amount FROM items") == [(0,)]
+    conversion = "ALTER TABLE items ALTER size TYPE size USING size::size"
+    with expect_sqlstate("22P02"):
+        run_in_steps(node, f"ALTER TYPE size RENAME VALUE 'small' TO 'tiny'; {conversion}")
+    run_in_steps(node, conversion)
+    run_in_steps(node, "ALTER TABLE items ADD CHECK (size <= 'small')")
+    assert node.query("SELECT DISTINCT size::text FROM items") == [("small",)]
+    node.query("ALTER TABLE items DROP size")  # check_files lacks its collation.
 
 
 def test_rewrite_uses_the_time_zone_of_its_statement_and_names_the_real_key(node):

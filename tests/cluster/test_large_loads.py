@@ -365,3 +365,36 @@ def test_fault_in_the_middle_leaves_all_rows_or_none(cluster, node, fault):
         cluster.control(f"start {(master if fault == 'kill_master' else node).name}")
     cluster.wait_for_master().query("INSERT INTO items VALUES (-1, -1, '')")
     assert count_rows(cluster) == 1 + (ROW_COUNT if fault == "kill_master" else 0)
+
+
+def test_lock_timeout_ends_the_wait_for_a_load(node):
+    with node.connect(autocommit=False) as loader, node.connect(options="-c lock_timeout=100") as writer:
+        copy_rows(loader, "items", make_items(range(ROW_COUNT)))
+        with expect_sqlstate("55P03"):
+            writer.execute("INSERT INTO items (id) VALUES (-1)")
+        with expect_sqlstate("55P03"), writer.transaction():
+            writer.execute("INSERT INTO items (id) VALUES (-2)")
+    assert node.query("SELECT count(*), min(id) FROM items") == [(ROW_COUNT, 0)]
+
+
+def test_loader_that_waits_for_a_lock_of_a_waiting_write_gets_a_deadlock_error(node):
+    node.query("INSERT INTO others VALUES (1)")
+    with (node.connect(autocommit=False) as loader, node.connect(autocommit=False) as writer,
+          ThreadPoolExecutor() as executor):
+        copy_rows(loader, "items", make_items(range(ROW_COUNT)))
+        writer.execute("SELECT * FROM others FOR UPDATE; INSERT INTO items (id) VALUES (-1)")
+        commit = executor.submit(writer.commit)
+        with expect_sqlstate("40P01"):
+            loader.execute("SELECT * FROM others FOR UPDATE")
+        loader.rollback()
+        commit.result()
+    assert node.query("SELECT id FROM items") == [(-1,)]
+
+
+def test_block_writes_a_table_after_it_has_undone_its_load(cluster, node):
+    with node.connect(autocommit=False) as loader:
+        loader.execute("SAVEPOINT outer_savepoint; INSERT INTO others VALUES (1); SAVEPOINT before_load")
+        copy_rows(loader, "items", make_items(range(ROW_COUNT)))
+        loader.execute("ROLLBACK TO before_load; INSERT INTO items (id) VALUES (-1)")
+        loader.execute("ROLLBACK TO outer_savepoint; INSERT INTO items (id) VALUES (-2)")
+    assert cluster.query_replicas("SELECT id FROM items UNION ALL SELECT id FROM others") == [(-2,)]

@@ -19,7 +19,7 @@ struct RowWait {
   LockOwner owner;  // See Task::lock_client_id.
   std::vector<sql::Lock> rows;
   TimePoint end_time;
-  std::weak_ptr<void> token;  // It expires once the task has its log entry.
+  std::weak_ptr<LockToken> token;  // It expires once the task has its log entry.
 };
 
 // Orders each write of a row with the grants of that row's lock: either the write waits for the holder, or

@@ -282,12 +282,7 @@ void TaskScheduler::fail_stale_attempt(Run& run, std::span<const Resource> read_
 
 TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, TimePoint now) {
   end_follower_wait(run, now);
-  // See sql::LoadLocks. The wait is no sign of overload, so it does not count as time in the queue.
-  if (error.sqlstate == sql::kLockNotAvailable) {
-    run.task.received_at =
-        now + std::clamp((now - run.started_at) * kJobDeferralFactor, kMinLoadWait, kMaxLoadWait);
-    return defer_task(run, std::min(run.task.received_at, run.task.deadline));
-  }
+  if (error.sqlstate == sql::kLockNotAvailable) return wait_for_load(run, error, now);
   // Jobs that each fit a memory pool, but not together, would otherwise fail each other for ever.
   if (run.task.is_job() && error.sqlstate == sqlstate::kBusy && !run.task.has_sole_permit) {
     reservations_.release(run.task);
@@ -329,6 +324,25 @@ TaskScheduler::Action TaskScheduler::wait_for_backlog(Run& run, TimePoint now) {
        fmt::format("the job queues {} jobs, which exceeds the limit of {} pending jobs",
                    run.pending_job_delta + 1, kMaxPendingJobCount)});
   return Action::kExecute;
+}
+
+// See sql::LoadLocks.
+TaskScheduler::Action TaskScheduler::wait_for_load(Run& run, const Error& conflict, TimePoint now) {
+  Task& task = run.task;
+  Duration wait = std::clamp((now - run.started_at) * kJobDeferralFactor, kMinLoadWait, kMaxLoadWait);
+  if (task.lock_timeout_ms != 0) {
+    if (task.load_wait_ms >= task.lock_timeout_ms) {
+      task.replace_with_failure(
+          {conflict.sqlstate, "canceling statement due to lock timeout", conflict.message});
+      return Action::kExecute;
+    }
+    wait = std::min<Duration>(wait, milliseconds(task.lock_timeout_ms - task.load_wait_ms));
+    task.load_wait_ms += static_cast<uint32_t>(wait / milliseconds(1));
+  }
+  if (task.lock_token) task.lock_token->has_waited_for_load = true;
+  task.received_at =
+      now + wait;  // The wait is no sign of overload, so it does not count as time in the queue.
+  return defer_task(run, std::min(task.received_at, task.deadline));
 }
 
 TaskScheduler::Action TaskScheduler::defer_task(Run& run, TimePoint resume_at) {

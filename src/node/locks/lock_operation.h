@@ -24,6 +24,7 @@ struct AcquireLocks {
   uint32_t group_count = UINT32_MAX;
   Index snapshot_index;
   uint64_t timeout_ms = 0;  // Of each wait. 0 is no timeout.
+  bool holds_load = false;  // Its transaction has a large COPY, for which other writes wait.
 };
 
 // Also ends the connection's wait. It ignores the locks that the connection lacks.

@@ -39,7 +39,7 @@ bool LockServer::admit_write(execution::Task& task, LockFence fence) {
   if (client == clients_.end() || !table_.has_locks({client->second.id, task.connection_id}))
     return !fence.is_required;
   task.lock_client_id = client->second.id;
-  task.lock_token = std::make_shared<bool>();
+  task.lock_token = std::make_shared<execution::LockToken>();
   Writer& writer = writers_[{task.lock_client_id, task.connection_id}];
   writer.tokens.push_back(task.lock_token);
   if (!fence.released_locks.empty()) {
@@ -78,6 +78,7 @@ void LockServer::poll(TimePoint now) {
   if (now >= next_expiry_at_) {
     next_expiry_at_ = now + kExpiryInterval;
     table_.expire_waits(now);
+    resolve_load_deadlocks(now);
     expire_leases(now);
   }
   send_results();
@@ -112,11 +113,23 @@ void LockServer::release_client(uint64_t client_id, TimePoint now) {
 void LockServer::resume_writers(TimePoint now) {
   for (auto next = writers_.begin(); next != writers_.end();) {
     const auto current = next++;
-    if (!std::ranges::all_of(current->second.tokens, &std::weak_ptr<void>::expired)) continue;
+    if (!std::ranges::all_of(current->second.tokens, &std::weak_ptr<execution::LockToken>::expired)) continue;
     auto writer = writers_.extract(current);
     for (NumberedLockOperation& operation : writer.mapped().operations)
       run_operation(writer.key(), std::move(operation), now);
   }
+}
+
+void LockServer::resolve_load_deadlocks(TimePoint now) {
+  const auto waits_for_load = [](const std::weak_ptr<execution::LockToken>& weak_token) {
+    const std::shared_ptr<execution::LockToken> token = weak_token.lock();
+    return token && token->has_waited_for_load;
+  };
+  std::vector<LockOwner> load_waiters;
+  for (const auto& [owner, writer] : writers_) {
+    if (std::ranges::any_of(writer.tokens, waits_for_load)) load_waiters.push_back(owner);
+  }
+  if (!load_waiters.empty()) table_.resolve_load_deadlock(load_waiters, now);
 }
 
 // A lease without locks does not expire, so its next request needs no second attempt.

@@ -51,7 +51,7 @@ class LockServer {
 
   // An owner with unfinished writes, and the operations that wait for them.
   struct Writer {
-    std::vector<std::weak_ptr<void>> tokens;
+    std::vector<std::weak_ptr<execution::LockToken>> tokens;
     std::vector<NumberedLockOperation> operations;
   };
 
@@ -59,6 +59,7 @@ class LockServer {
   void start_row_wait(execution::RowWait wait, TimePoint now);
   void release_client(uint64_t client_id, TimePoint now);
   void resume_writers(TimePoint now);
+  void resolve_load_deadlocks(TimePoint now);
   void expire_leases(TimePoint now);
   void add_result(LockOwner owner, NumberedLockResult result);
   void send_results();

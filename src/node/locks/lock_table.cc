@@ -342,6 +342,26 @@ std::vector<LockTable::Owner*> LockTable::find_cycle(Owner& start) {
   return cycle;
 }
 
+void LockTable::resolve_load_deadlock(std::span<const LockOwner> load_waiters, TimePoint now) {
+  const auto waits_for_load_waiter = [&](const Owner& loader) {
+    absl::flat_hash_set<const Owner*> visited;
+    for (std::deque<const Owner*> pending = {&loader}; !pending.empty(); pending.pop_front()) {
+      for (const Owner* blocker : list_blockers(*pending.front())) {
+        if (std::ranges::count(load_waiters, blocker->id) != 0) return true;
+        if (visited.insert(blocker).second) pending.push_back(blocker);
+      }
+    }
+    return false;
+  };
+  for (auto& [id, owner] : owners_) {
+    if (!owner.request || !owner.request->operation.holds_load || !waits_for_load_waiter(owner)) continue;
+    Slot& slot = end_wait(owner);
+    finish_request(owner, LockStatus::kDeadlock);
+    serve_waiters(slot, now);
+    return resume_requests(now);
+  }
+}
+
 // Every cycle passes through `owner`, whose wait is the newest.
 void LockTable::resolve_deadlocks(Owner& owner, TimePoint now) {
   while (owner.request->awaited != nullptr) {

@@ -51,6 +51,9 @@ class LockTable {
   void follow_key_change(const sql::KeyChange& change, Index index);
   // Call every few milliseconds.
   void expire_waits(TimePoint now);
+  // The writes of `load_waiters` wait for a large COPY, and it is unknown for whose. Fails one request that
+  // has AcquireLocks::holds_load and waits for one of them, if there is any.
+  void resolve_load_deadlock(std::span<const LockOwner> load_waiters, TimePoint now);
   std::vector<Reply> take_replies() { return std::exchange(replies_, {}); }
 
   bool has_locks(LockOwner owner) const;

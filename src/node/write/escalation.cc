@@ -19,6 +19,7 @@ std::vector<execution::Task> EscalationFilter::accept_writes(const Escalation& e
         .deadline = write.timeout_us ? now + std::chrono::microseconds(*write.timeout_us) : TimePoint::max(),
         .work = write.work,
     });
+    tasks.back().lock_timeout_ms = write.lock_timeout_ms;
     if (write.lock_fence) apply_fence(escalation.term, *write.lock_fence, tasks.back());
   }
   return tasks;

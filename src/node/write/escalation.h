@@ -21,6 +21,7 @@ struct EscalatedWrite {
   std::optional<uint64_t> timeout_us;  // Relative, since clocks differ.
   SharedBytes work;
   std::optional<LockFence> lock_fence;
+  uint32_t lock_timeout_ms = 0;
 };
 
 struct Escalation {

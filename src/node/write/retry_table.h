@@ -16,6 +16,7 @@ struct SubmittedWrite {
   Callback<WriteOutcome> on_outcome;
   bool is_idempotent = false;  // See WriteRequest.
   std::shared_ptr<const LockFence> lock_fence;
+  uint32_t lock_timeout_ms = 0;
 };
 
 // Holds retries that wait for an equal attempt at the same node, so that they cost the master no execution

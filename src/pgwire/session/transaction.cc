@@ -616,12 +616,14 @@ node::WriteRequest Transaction::take_write_request() {
   }
   state_.local.reset();
   const bool is_idempotent = state_.has_only_request_statements && !command.is_block;
-  return {.command = std::move(command),
-          .priority = state_.priority.value_or(priority),
-          .deadline = SessionContext::make_deadline(
-              state_.command_settings.get_commit_timeout(state_.execution_time)),
-          .is_idempotent = is_idempotent,
-          .load = {.is_admitted_block = state_.is_admitted}};
+  return {
+      .command = std::move(command),
+      .priority = state_.priority.value_or(priority),
+      .deadline =
+          SessionContext::make_deadline(state_.command_settings.get_commit_timeout(state_.execution_time)),
+      .is_idempotent = is_idempotent,
+      .load = {.is_admitted_block = state_.is_admitted},
+      .lock_timeout_ms = static_cast<uint32_t>(std::min<int64_t>(settings.lock_timeout.count(), UINT32_MAX))};
 }
 
 Task<> Transaction::commit_and_wait() {

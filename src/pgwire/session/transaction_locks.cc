@@ -290,6 +290,7 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
     const bool is_optional = !missing || missing->wait == sql::LockWait::kImplicit;
     if (missing) {
       missing->timeout_ms = locking.timeout.count();
+      missing->holds_load = !state_.loads.empty();
       locks.start_acquisition(std::move(*missing), request.interrupt);
       // A queue of first statements holds no snapshots. But with a new one in each round, a statement could
       // meet new rows for ever.

@@ -33,6 +33,7 @@ class LoadLocks {
     is_enforced_ = is_enforced;
     statements_ = {};
     step_load_id_ = 0;
+    earlier_published_ids_.clear();
   }
   // `statements` must outlast the transaction.
   void set_statements(std::span<const Statement> statements) { statements_ = statements; }
@@ -46,6 +47,8 @@ class LoadLocks {
   [[noreturn]] void throw_conflict(const std::string& table, bool holds_load = false) const;
   // The loads that any statement of the transaction publishes.
   std::vector<LoadId> list_published_ids() const;
+  // Those of the statements that have run so far, even if ROLLBACK TO has undone them.
+  std::vector<LoadId>& get_earlier_published_ids() { return earlier_published_ids_; }
 
  private:
   Connection& connection_;
@@ -53,6 +56,7 @@ class LoadLocks {
   bool is_enforced_ = false;
   std::span<const Statement> statements_;
   LoadId step_load_id_ = 0;
+  std::vector<LoadId> earlier_published_ids_;
 };
 
 }  // namespace quorate::sql

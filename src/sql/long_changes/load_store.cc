@@ -106,4 +106,13 @@ std::vector<std::pair<std::string, storage::PageNumber>> list_trees(TransactionC
   return trees;
 }
 
+bool abort_undone_loads(TransactionContext& context) {
+  LoadLocks& locks = context.rows.get_load_locks();
+  if (!locks.is_enforced()) return false;  // The client's node must still see which loads are unpublished.
+  std::vector<LoadId> ids = locks.get_earlier_published_ids();
+  std::erase_if(ids, [&](LoadId id) { return locks.find_load(id) == nullptr; });
+  for (const LoadId id : ids) LoadStore(context, id).remove_load(/*is_published=*/false);
+  return !ids.empty();
+}
+
 }  // namespace quorate::sql

@@ -60,4 +60,8 @@ class LoadStore final : public storage::ForkPages {
 std::vector<std::pair<std::string, storage::PageNumber>> list_trees(TransactionContext& context,
                                                                     const std::string& table);
 
+// Follows ROLLBACK TO. Aborts the loads whose publication it has undone, since their locks would stop the
+// rest of their own transaction. Returns whether there were any.
+bool abort_undone_loads(TransactionContext& context);
+
 }  // namespace quorate::sql

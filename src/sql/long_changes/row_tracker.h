@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/long_changes/change_handler.h"
 #include "sql/long_changes/key_scan.h"
 
 namespace quorate::sql {
@@ -20,18 +21,27 @@ class RowTracker {
 
   // A statement for a trigger's body. It records the key of each row that `query` returns.
   std::string format_insert(std::string_view query) const;
-  // A query of the recorded keys, to which a condition on get_columns may be appended.
-  std::string format_query() const { return "SELECT * FROM " + name_ + " WHERE "; }
-
-  const std::string& get_table() const { return name_; }
-  std::span<const std::string> get_columns() const { return columns_; }
+  // Passes `process` a condition that selects up to `max_count` recorded rows of the tracked table, and its
+  // parameters. Then it forgets those keys.
+  void remove_keys(size_t max_count, absl::FunctionRef<void(const std::string&, const Row&)> process) const;
 
  private:
   Connection& connection_;
   const std::string name_;
+  const std::vector<std::string> key_;
   std::vector<std::string> columns_;
   int trigger_count_ = 0;
 };
+
+// The payload of a step of a change that has a RowTracker: how many rows to process, or the position of a
+// scan that the master has made by itself.
+using TrackerStep = std::variant<uint64_t, KeyScan>;
+
+// Submits a step with as many rows as fit, and returns that number.
+uint64_t submit_row_count(ChangeDriver& driver);
+// Submits such steps, each of which must call RowTracker::remove_keys, until few enough keys are left to the
+// statement.
+void drain_recorded_rows(ChangeDriver& driver, const std::string& phase);
 
 // Changes if `table`, its row key or one of `columns` is dropped, renamed or replaced.
 std::string describe_tracked_columns(TransactionContext& context, const std::string& table,

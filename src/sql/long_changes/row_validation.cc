@@ -67,6 +67,24 @@ std::string format_child_filter(TransactionContext& context, const RowRule& rule
   return filter;
 }
 
+void check_rows(TransactionContext& context, const Validation& validation, const std::string& condition,
+                const Row& parameters) {
+  const TimeZoneScope time_zone(validation.time_zone);
+  context.schema.find_table(validation.rule.table);  // This registers the collations of enums.
+  const std::string query =
+      fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE {} AND ({}) LIMIT 1", validation.rule.format_source(),
+                  condition, validation.rule.violation);
+  if (!context.connection.run_query(query, parameters).empty()) throw SqlException(validation.violation);
+}
+
+void check_recorded_rows(TransactionContext& context, const SteppedChange& change, size_t max_count) {
+  const auto validation = decode<Validation>(change.request.definition);
+  RowTracker(context.connection, change.id, validation.key)
+      .remove_keys(max_count, [&](const std::string& condition, const Row& parameters) {
+        check_rows(context, validation, condition, parameters);
+      });
+}
+
 class RowValidationHandler final : public ChangeHandler {
   void begin_change(TransactionContext& context, SteppedChange& change) const override {
     const auto validation = decode<Validation>(change.request.definition);
@@ -112,26 +130,26 @@ class RowValidationHandler final : public ChangeHandler {
     for (size_t row_count = kMinRangeRowCount; !scan.is_finished();) {
       driver.report_progress({"validating rows", scan.row_count, std::max(total_count, scan.row_count)});
       driver.read_snapshot([&](TransactionContext& context, const SteppedChange&) {
-        const TimeZoneScope time_zone(validation.time_zone);
         const TimePoint started_at = Clock::now();
         KeyScan advanced_scan = scan;
         const KeyRange range =
             advanced_scan.take_range(context.connection, rule.table, validation.key, row_count);
-        const std::string query =
-            fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE {} AND ({}) LIMIT 1", rule.format_source(),
-                        range.format_condition(validation.key), rule.violation);
-        if (!context.connection.run_query(query, range.parameters).empty())
-          throw SqlException(validation.violation);
+        check_rows(context, validation, range.format_condition(validation.key), range.parameters);
         scan = std::move(advanced_scan);
         row_count = Clock::now() - started_at < kRangeDuration ? row_count * 3 / 2
                                                                : std::max(row_count / 2, kMinRangeRowCount);
       });
-      driver.submit_step(encode(scan), 0);
+      driver.submit_step(encode(TrackerStep(scan)), 0);
     }
+    // Every row is recorded if writers insert a child before its parent.
+    drain_recorded_rows(driver, "validating changed rows");
   }
 
-  void apply_step(TransactionContext&, SteppedChange& change, std::string_view payload) const override {
-    change.state = payload;
+  void apply_step(TransactionContext& context, SteppedChange& change,
+                  std::string_view payload) const override {
+    std::visit(Overloaded{[&](const KeyScan& scan) { change.state = encode(scan); },
+                          [&](uint64_t row_count) { check_recorded_rows(context, change, row_count); }},
+               decode<TrackerStep>(payload));
   }
 
   void undo_change(TransactionContext& context, const SteppedChange& change) const override {
@@ -153,11 +171,7 @@ bool try_claim_validation(TransactionContext& context, const RowRule& rule, cons
   const std::optional<SteppedChange> change = claim_change(
       context, {ChangeKind::kConstraint, rule.table, rule.name, encode(validation), rule.parent});
   if (!change) return false;
-  const RowTracker tracker(context.connection, change->id, validation.key);
-  const std::string query =
-      fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE {} IN ({}1) AND ({}) LIMIT 1", rule.format_source(),
-                  format_key(validation.key), tracker.format_query(), rule.violation);
-  if (!context.connection.run_query(query).empty()) throw SqlException(violation);
+  check_recorded_rows(context, *change, INT64_MAX);
   RowTracker::drop_objects(context, change->id);
   return true;
 }

@@ -1,15 +1,13 @@
 #include "sql/long_changes/shadow_table.h"
 
 #include <absl/strings/str_replace.h>
-#include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
-#include "dialect/syntax/table_names.h"
+#include "dialect/types/conversion.h"
 #include "sql/long_changes/change_claims.h"
 #include "sql/long_changes/row_tracker.h"
 #include "sql/schema/constraint_names.h"
-#include "sql/schema/definition_support.h"
 #include "sql/schema/relation_size.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_storage.h"
@@ -18,17 +16,28 @@
 namespace quorate::sql {
 namespace {
 
-// The statement copies the rows that are still recorded, while the table's writers wait. The master ends once
-// they are at most so many, and writers add them as fast as it can see them go.
-constexpr uint64_t kMaxRemainingRowCount = 16'384;
-
 // The steps between two looks at the scan, whose end only the steps find.
 constexpr int kStepsPerSnapshot = 32;
 
 struct Definition {
   ShadowTable shadow;
   std::string identities;  // From describe_tracked_columns, for ShadowTable::read_columns.
+  std::string labels;      // From describe_enum_labels.
 };
+
+// A conversion to an enum looks its labels up as it runs.
+std::string describe_enum_labels(SchemaCache& schema, const ShadowTable& shadow) {
+  std::string description;
+  for (const StoredColumn& column : parse_stored_table(shadow.table_sql).columns) {
+    const Type type = parse_declared_type(column.type_sql).type;
+    const EnumType* labels =
+        is_enum_type(type) || is_enum_array_type(type) ? schema.find_enum(type) : nullptr;
+    if (labels == nullptr) continue;
+    for (const auto& [label, position] : labels->positions) description += quote_literal(label) + ",";
+    description += ";";
+  }
+  return description;
+}
 
 std::string make_shadow_name(int64_t change_id) {
   return fmt::format("{}shadow_{}", kInternalPrefix, change_id);
@@ -55,20 +64,12 @@ class RowCopier {
   }
 
   void copy_recorded_rows(size_t max_row_count) {
-    Connection& connection = context_.connection;
-    KeyScan scan = KeyScan::start(connection, tracker_.get_table(), tracker_.get_columns());
-    if (scan.is_finished()) return;
-    const KeyRange range =
-        scan.take_range(connection, tracker_.get_table(), tracker_.get_columns(), max_row_count);
-    const std::string recorded_rows = range.format_condition(tracker_.get_columns());
-    const std::string condition =
-        fmt::format("{} IN ({}{})", format_key(shadow_.key), tracker_.format_query(), recorded_rows);
-    // The scan has copied those that were recorded ahead of it.
-    connection.run_query(fmt::format("DELETE FROM {} WHERE {}", make_shadow_name(change_.id), condition),
-                         range.parameters);
-    copy_rows(condition, range.parameters);
-    connection.run_query(fmt::format("DELETE FROM {} WHERE {}", tracker_.get_table(), recorded_rows),
-                         range.parameters);
+    tracker_.remove_keys(max_row_count, [&](const std::string& condition, const Row& parameters) {
+      // The scan has copied those that were recorded ahead of it.
+      context_.connection.run_query(
+          fmt::format("DELETE FROM {} WHERE {}", make_shadow_name(change_.id), condition), parameters);
+      copy_rows(condition, parameters);
+    });
   }
 
  private:
@@ -107,9 +108,10 @@ void add_triggers(RowTracker& tracker, const SteppedChange& change, std::span<co
 
 class ShadowTableHandler final : public ChangeHandler {
   void begin_change(TransactionContext& context, SteppedChange& change) const override {
-    const auto [shadow, identities] = decode<Definition>(change.request.definition);
+    const auto [shadow, identities, labels] = decode<Definition>(change.request.definition);
     const std::string& table = change.request.table;
     check_same_description(describe_tracked_columns(context, table, shadow.read_columns), identities);
+    check_same_description(describe_enum_labels(context.schema, shadow), labels);
     const StoredTable source = load_stored_table(context, table);
     std::string types;
     for (const std::string& column : shadow.converted_columns)
@@ -126,18 +128,11 @@ class ShadowTableHandler final : public ChangeHandler {
     RowTracker tracker(context.connection, change.id, shadow.key);
     tracker.create_table();
     add_triggers(tracker, change, shadow.key);
-    context.schema.clear();
-    const TimeZoneScope time_zone(shadow.time_zone);
-    context.connection.prepare_statement(shadow.copy.translate_insert(context, definition.name, table));
+    context.connection.prepare_statement(shadow.copy.format_insert(definition.name, table));
     change.state = encode(KeyScan::start(context.connection, table, shadow.key));
   }
 
   void drive_change(ChangeDriver& driver) const override {
-    const auto submit_step = [&] {
-      const size_t row_count = driver.get_step_unit_count();
-      driver.submit_step(encode(uint64_t{row_count}), row_count);
-      return row_count;
-    };
     KeyScan scan;
     uint64_t total_count = 0;
     for (;;) {
@@ -147,42 +142,16 @@ class ShadowTableHandler final : public ChangeHandler {
       });
       if (scan.is_finished()) break;
       driver.report_progress({"rewriting rows", scan.row_count, std::max(total_count, scan.row_count)});
-      for (int step_count = 0; step_count < kStepsPerSnapshot; ++step_count) submit_step();
+      for (int step_count = 0; step_count < kStepsPerSnapshot; ++step_count) submit_row_count(driver);
     }
-    for (uint64_t done_count = 0, previous_count = UINT64_MAX;;) {
-      driver.wait_for_steps();
-      const uint64_t recorded_count = count_recorded_rows(driver);
-      if (recorded_count == 0 ||
-          (recorded_count <= kMaxRemainingRowCount && recorded_count > previous_count / 2))
-        return;
-      previous_count = recorded_count;
-      for (const uint64_t end_count = done_count + recorded_count; done_count < end_count;
-           done_count += submit_step())
-        driver.report_progress({"rewriting changed rows", done_count, end_count});
-    }
-  }
-
-  // Above twice kMaxRemainingRowCount, it is an estimate.
-  static uint64_t count_recorded_rows(ChangeDriver& driver) {
-    constexpr uint64_t kMaxExactCount = 2 * kMaxRemainingRowCount;
-    uint64_t count = 0;
-    driver.read_snapshot([&](TransactionContext& context, const SteppedChange& change) {
-      const RowTracker tracker(context.connection, change.id, {});
-      count = std::get<int64_t>(context.connection
-                                    .run_query(fmt::format("SELECT count(*) FROM ({}1 LIMIT {})",
-                                                           tracker.format_query(), kMaxExactCount))
-                                    .at(0)
-                                    .at(0));
-      if (count == kMaxExactCount)
-        count = std::max(count, estimate_table_size(context, tracker.get_table()).row_count);
-    });
-    return count;
+    drain_recorded_rows(driver, "rewriting changed rows");
   }
 
   void apply_step(TransactionContext& context, SteppedChange& change,
                   std::string_view payload) const override {
     const ShadowTable shadow = decode<Definition>(change.request.definition).shadow;
-    const auto row_count = decode<uint64_t>(payload);
+    context.schema.find_table(change.request.table);  // This registers the collations of enums.
+    const auto row_count = std::get<uint64_t>(decode<TrackerStep>(payload));
     RowCopier copier(context, change, shadow, change.request.table);
     auto scan = decode<KeyScan>(change.state);
     if (scan.is_finished()) return copier.copy_recorded_rows(row_count);
@@ -237,43 +206,10 @@ std::string describe_column_type(const StoredColumn& column) {
   return fmt::format("{} {};", column.type_sql, column.collation_sql);
 }
 
-std::string RowCopy::translate_insert(TransactionContext& context, const std::string& target,
-                                      const std::string& source, const std::string& condition) const {
-  const std::string rowid = rowid_name.empty() ? "" : quote_identifier(rowid_name) + ", ";
-  // A conflict clause of the table could drop a row.
-  std::string text =
-      translate_generated_definition(
-          context,
-          fmt::format(
-              "INSERT OR ABORT INTO {0} ({1}{2}) OVERRIDING SYSTEM VALUE SELECT {1}{3}\nFROM {4} AS {5}",
-              quote_identifier(target), rowid, quote_identifiers(columns), fmt::join(values, "\n, "),
-              quote_identifier(source), quote_identifier(row_name)))
-          .text;
-  // The translator would convert the condition's parameters. The last source is that of the FROM clause.
-  const std::vector<Token> sources = list_source_tokens(text);
-  const auto token = std::ranges::find_if(sources.rbegin(), sources.rend(), [&](const Token& name) {
-    return equals_ignoring_case(unquote_token(name), source);
-  });
-  if (token == sources.rend())
-    throw SqlException(sqlstate::kInternalError, "the copy of a table has lost its source");
-  const std::string rowid_item =
-      rowid_name.empty() ? "" : fmt::format("{0} AS {0}, ", quote_identifier(rowid_name));
-  return text.replace(token->text.data() - text.data(), token->text.size(),
-                      fmt::format("(SELECT {}* FROM {} NOT INDEXED WHERE {})", rowid_item,
-                                  quote_identifier(source), condition));
-}
-
-void RowCopy::copy_rows(TransactionContext& context, const std::string& target, const std::string& source,
-                        const std::string& condition, const Row& parameters) const {
-  const std::string text = translate_insert(context, target, source, condition);
-  context.rows.begin_statement();
-  remove_error_position([&] { context.connection.run_query(text, parameters); });
-  context.rows.end_statement();
-}
-
 bool try_claim_shadow_table(TransactionContext& context, const std::string& table, const std::string& source,
                             const std::string& subject, const ShadowTable& shadow) {
-  const Definition definition{shadow, describe_tracked_columns(context, table, shadow.read_columns)};
+  const Definition definition{shadow, describe_tracked_columns(context, table, shadow.read_columns),
+                              describe_enum_labels(context.schema, shadow)};
   const std::optional<SteppedChange> change = claim_change(
       context, {ChangeKind::kColumn, table, subject, encode(definition)}, /*measured_table=*/source);
   if (!change) return false;

@@ -4,23 +4,9 @@
 #pragma once
 
 #include "sql/long_changes/change_handler.h"
+#include "sql/schema/row_copy.h"
 
 namespace quorate::sql {
-
-// How to compute the new rows from the old ones.
-struct RowCopy {
-  std::string row_name;    // The old table's name in `values`.
-  std::string rowid_name;  // If it is not empty, the rows keep their rowids, for which no column stands.
-  std::vector<std::string> columns;
-  std::vector<std::string> values;  // In the client's dialect.
-
-  // An INSERT in SQLite's dialect, of the rows of `source` that meet `condition`.
-  std::string translate_insert(TransactionContext& context, const std::string& target,
-                               const std::string& source, const std::string& condition = "1") const;
-  // Runs it, and leaves triggers and foreign keys enabled.
-  void copy_rows(TransactionContext& context, const std::string& target, const std::string& source,
-                 const std::string& condition = "1", const Row& parameters = {}) const;
-};
 
 // ChangeRequest::definition.
 struct ShadowTable {

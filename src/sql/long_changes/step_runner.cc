@@ -113,6 +113,7 @@ class StepRunner {
   StatementResult operator()(const PublishLoad& step) {
     context_.check_may_write("COPY FROM", Role::kReadWrite);
     if (step.failure) throw SqlException(*step.failure);
+    locks_.get_earlier_published_ids().push_back(step.id);
     const LoadDefinition definition = get_definition(step.id);
     LoadStore store(context_, step.id);
     const LoadState state = store.read_state();

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/limits.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/signatures/volatility.h"
@@ -80,13 +81,16 @@ void drop_source(TransactionContext& context, const std::string& table, const st
   context.rows.clear_layouts();
 }
 
-// Whether `expression` needs the session of its statement, or has an effect that outlasts a failed change.
-bool needs_session(std::string_view expression) {
-  return has_token(expression, [](const Token& token, const Token&) {
+// Whether `translation` needs the session of its statement, or has an effect that outlasts a failed change.
+bool needs_session(std::string_view translation) {
+  return has_token(translation, [](const Token& token, const Token& next) {
+    if (!token.is_identifier() || !next.is("(")) return false;
     const std::string name = to_lower(unquote_token(token));
-    return token.is_identifier() &&
-           (name.ends_with("nextval") || name.ends_with("_user") || name.ends_with("current_setting") ||
-            name.starts_with("pg_") || get_function_volatility(name) == Volatility::kEffect);
+    std::string_view bare_name = name;
+    consume_prefix(bare_name, "quorate_");
+    return Token{.text = bare_name}.is_any(
+               {"nextval", "currval", "lastval", "current_user", "current_setting"}) ||
+           bare_name.starts_with("pg_") || get_function_volatility(name) == Volatility::kEffect;
   });
 }
 
@@ -141,14 +145,15 @@ StoredTable TableRewrite::remove_invalid_checks(StoredTable table) const {
 }
 
 ShadowTable TableRewrite::make_shadow_table(const StoredTable& table) const {
-  ShadowTable shadow{.copy = {split_stored_name(context_.schema, table.name).name},
-                     .key = source_->key,
-                     .time_zone = std::string(context_.time_zone)};
+  ShadowTable shadow{.key = source_->key, .time_zone = std::string(context_.time_zone)};
   StoredTable definition = remove_invalid_checks(table);
   std::erase_if(definition.constraints, is_foreign_key);
-  if (source_->definition.has_rowid && table.has_rowid && find_rowid_alias(definition) == nullptr &&
-      !shadow.key.empty() && find_row_key(context_, table.name) == shadow.key)
-    shadow.copy.rowid_name = shadow.key.front();
+  const bool keeps_rowids = source_->definition.has_rowid && table.has_rowid &&
+                            find_rowid_alias(definition) == nullptr && !shadow.key.empty() &&
+                            find_row_key(context_, table.name) == shadow.key &&
+                            std::cmp_less(table.columns.size(), limits::kMaxColumnCount);
+  std::vector<std::string> columns;
+  std::vector<std::string> values;
   for (StoredColumn& column : definition.columns) {
     const auto expression = expressions_.find(column.name);
     if (expression != expressions_.end() && expression->second.empty()) continue;
@@ -161,10 +166,11 @@ ShadowTable TableRewrite::make_shadow_table(const StoredTable& table) const {
       shadow.converted_types += describe_column_type(old_column);
     }
     if (!column.generated_sql.empty()) continue;
-    shadow.copy.columns.push_back(column.name);
-    shadow.copy.values.push_back(expression != expressions_.end() ? expression->second
-                                                                  : quote_identifier(column.name));
+    columns.push_back(column.name);
+    values.push_back(expression != expressions_.end() ? expression->second : quote_identifier(column.name));
   }
+  shadow.copy = RowCopy::translate(context_, table.name, source_->name,
+                                   keeps_rowids ? shadow.key.front() : "", columns, values);
   shadow.table_sql = format_stored_table(definition);
   for (const SchemaObject& object : context_.schema.list_table_objects(table.name)) {
     if (object.type == "index" && !object.sql.empty())
@@ -183,15 +189,17 @@ bool TableRewrite::can_copy_in_steps(StoredTable& table, const ShadowTable& shad
   const StoredColumn* old_alias = find_rowid_alias(source_->definition);
   if (alias != nullptr && (old_alias == nullptr || old_alias->name != alias->name)) return false;
   const bool is_key_stored_as_columns = alias != nullptr || !table.has_rowid;
-  return std::ranges::none_of(
-             table.constraints,
-             [](const StoredConstraint& key) { return key.is_key() && key.is_deferrable; }) &&
-         std::ranges::none_of(expressions_, [&](const auto& entry) {
-           const auto& [column, expression] = entry;
-           return (is_key_stored_as_columns && table.find_primary_key()->has_column(column)) ||
-                  needs_session(expression.empty() ? find_by_name(table.columns, column)->default_sql
-                                                   : expression);
-         });
+  if (!is_key_stored_as_columns && shadow.copy.rowid_name.empty()) return false;
+  const auto is_deferrable_key = [](const StoredConstraint& key) {
+    return key.is_key() && key.is_deferrable;
+  };
+  const auto is_changed_key = [&](const auto& entry) {
+    return is_key_stored_as_columns && table.find_primary_key()->has_column(entry.first);
+  };
+  // The shadow's text has only the default of an added column.
+  return std::ranges::none_of(table.constraints, is_deferrable_key) &&
+         std::ranges::none_of(expressions_, is_changed_key) && !needs_session(shadow.table_sql) &&
+         !needs_session(shadow.copy.format_insert(table.name, source_->name));
 }
 
 void TableRewrite::copy_rows(const StoredTable& table, const RowCopy& copy) {
