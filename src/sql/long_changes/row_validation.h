@@ -1,6 +1,6 @@
 // Checks a RowRule in steps. A RowTracker records the rows that violate it after a write, and the master
-// scans the table for one that has violated it all along. The statement then checks only the recorded rows
-// again.
+// scans the table for one that has violated it all along. The recorded rows are then checked again, in
+// steps and finally by the statement.
 #pragma once
 
 #include "sql/long_changes/change_handler.h"
