@@ -107,10 +107,20 @@ So a step is recorded only if the cursor's search would make exactly the same co
 
 With both programs on one CPU, as in [profile-guided-optimization.md](profile-guided-optimization.md), and together with a faster parser for integers in text, a command takes 2.6% less on the master and 3.5% on a follower; with `--append`, 2.6% and 2.9%. All 24 pairs agreed.
 
+## The master's lock
+
+On three workers, validation and installation take a ninth of the time, and the wait for their lock 6%. These are shares of one profile, which a busy host does not distort.
+
+| variant | result |
+| --- | --- |
+| **prefetch what the group's installation touches, before taking the lock** | Under the lock 10.6% → 9.0%, the wait 6.3% → 4.8%, and the prefetch takes 1%: a gain of 2 to 3%. Three runs without, and four with. |
+| repeat a group's conflicting commands together, under one more lock | no visible change |
+| sequence after every one, two or three commands whenever the lock is free | Conflicts fall from 20% to 9, 11 and 13%, but more cache lines move. In six pairs each, the rate changed by −1%, −3% and +9%, with runs 20% apart. Not kept. |
+
 ## What stands in the way
 
 - **The first seconds.** The benchmark starts with nearly empty tables. After two seconds all accounts lie in about 70 leaves, so 23% of the master's commands conflict on two or three workers, and nearly all do in the first
-  half second. Until the tables have grown, the rate is that of one worker. Groups that see their own writes, with commands routed by their predicted leaves, would remove this. Sequencing after every one, two or four commands made no difference that two runs each could resolve.
+  half second. Until the tables have grown, the rate is that of one worker. Groups that see their own writes, with commands routed by their predicted leaves, would remove this.
 - **`append`** stays on one worker, so its limit is that worker's 12 to 27 µs, by host.
 - **The profile is flat again.** A follower's command is about 45,000 instructions: hashing pages 5,300, zstd 4,500, the searches 4,500 and their descents 4,800, copies 4,000, balancing 3,600, and the rest under 2,500 each.
   With a busy sibling thread or on Zen 3, every part takes twice as long.

@@ -89,6 +89,14 @@ void Master::run_members(TaskGroup& group, WorkGroup& works, bool defers_sequenc
 }
 
 bool Master::sequence_members(TaskGroup& group) {
+  // Other workers would wait for these cache misses.
+  absl::InlinedVector<const Attempt*, WorkGroup::kMaxSize> attempts;
+  for (const TaskGroup::Member& member : group.members) {
+    if (member.state.load(std::memory_order_relaxed) == kExecuted)
+      attempts.push_back(&*member.executed.attempt);
+  }
+  if (!attempts.empty()) replica_.prefetch_for_install({attempts.data(), attempts.size()});
+
   absl::InlinedVector<Verdict, WorkGroup::kMaxSize> verdicts;
   bool has_ended = true;
   use_scheduler([&] {
