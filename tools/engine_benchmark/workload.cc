@@ -27,6 +27,7 @@ struct Arguments {
 };
 
 std::vector<std::string> list_order_definitions(const std::string& shape) {
+  // NOLINTBEGIN(bugprone-suspicious-missing-comma): long statements span lines.
   std::vector<std::string> statements = {
       "CREATE TABLE customers (id BIGINT PRIMARY KEY, name VARCHAR(100) NOT NULL, balance BIGINT NOT NULL, "
       "updated_at TIMESTAMPTZ)",
@@ -40,6 +41,7 @@ std::vector<std::string> list_order_definitions(const std::string& shape) {
       fmt::format("WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {}) "
                   "INSERT INTO customers SELECT id, 'customer', 0, NULL FROM ids",
                   kCustomerCount)};
+  // NOLINTEND(bugprone-suspicious-missing-comma)
   if (shape == "trigger" || shape == "mixed") {
     statements.emplace_back(
         "CREATE TRIGGER add_to_balance AFTER INSERT ON orders BEGIN "
