@@ -69,6 +69,8 @@ class ConsensusDriver {
   // Call in every turn of the network thread. Returns the time by which it needs the next.
   TimePoint process_output_if_due(TimePoint now);
   // Call every few milliseconds.
+  // Whether the core has a master and no uncommitted entry, and has asked for no turn before its next tick.
+  bool is_quiescent() const;
   void trim_log();
 
  private:

@@ -32,6 +32,7 @@ class Runtime {
  private:
   execution::Engine::Options make_engine_options();
   TimePoint run_turn(TimePoint now);
+  bool is_idle(TimePoint now) const;
   void poll(TimePoint now);
   void continue_replay();
   void process_engine_events();

@@ -20,6 +20,7 @@ double get_pending_job_count(const Sample& sample) {
 // large backlog, so jobs do it.
 void enqueue_jobs(Run& run, std::string_view call, int64_t job_count) {
   constexpr int64_t kJobsPerBatch = 1000;
+  constexpr double kResumedRate = 500;
   const auto make_query = [](std::string_view expression, int64_t count) {
     return fmt::format(
         "WITH RECURSIVE numbers(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM numbers "
@@ -38,7 +39,8 @@ void enqueue_jobs(Run& run, std::string_view call, int64_t job_count) {
       0) {
     sleep_for_seconds(0.05);
   }
-  sleep_for_seconds(0.2);  // For /status to show the backlog.
+  // Lets /status show the backlog, and keeps the time without load out of the next phase's longest gap.
+  run.hold_transition("resume", kResumedRate, 0.2);
 }
 
 double get_percent_of_log(const Phase& phase, uint64_t count) {

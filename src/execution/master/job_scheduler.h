@@ -57,6 +57,7 @@ class JobScheduler {
     }
   };
 
+  Duration select_poll_interval();
   void process_events();
   bool has_room() const;
   bool has_missed_jobs() const { return !rescan_.is_empty() || !next_rescan_.is_empty(); }
@@ -96,6 +97,7 @@ class JobScheduler {
   std::priority_queue<DueJob, std::vector<DueJob>, std::greater<>> waiting_;
   std::deque<sql::PendingJobHeader> scheduled_;  // Oldest first; some have left the window.
 
+  std::atomic<bool> is_idle_ = false;
   Wakeup wakeup_;
   std::jthread thread_;
 };
