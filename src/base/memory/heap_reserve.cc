@@ -29,13 +29,16 @@ using Chunks = std::array<void*, kChunkCount>;
 Chunks find_free_chunks(size_t chunk_bytes) {
   Chunks chunks;
   for (void*& chunk : chunks) chunk = std::malloc(chunk_bytes);
-  for (void* chunk : chunks) std::free(chunk);
+  for (void*& chunk : chunks) {
+    const uintptr_t random_offset = reinterpret_cast<uintptr_t>(chunk) % kKernelPageBytes;  // Of jemalloc.
+    std::free(std::exchange(chunk, static_cast<char*>(chunk) - random_offset));
+  }
   return chunks;
 }
 
 // Changes no contents, so other threads may be using the memory.
 void populate_chunk(void* chunk, size_t chunk_bytes) {
-  char* const begin = static_cast<char*>(chunk) - reinterpret_cast<uintptr_t>(chunk) % kKernelPageBytes;
+  char* const begin = static_cast<char*>(chunk);
   for (size_t offset = 0; offset < chunk_bytes; offset += kPopulatedBytes)
     madvise(begin + offset, std::min(kPopulatedBytes, chunk_bytes - offset), MADV_POPULATE_WRITE);
 }

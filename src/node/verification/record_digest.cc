@@ -5,6 +5,7 @@
 
 #include "sql/jobs/job_record.h"
 #include "sql/request_ids/request_record.h"
+#include "storage/background_work.h"
 
 namespace quorate::node {
 namespace {
@@ -63,6 +64,7 @@ std::vector<NamedDigest> compute_record_digests(const storage::RecordStore& stor
     sum += std::bit_cast<__uint128_t>(hasher.take_digest());
     ++record_count;
   };
+  const storage::BackgroundWork work(Duration::max());
   store.visit_request_records(add_record, index, pace);
   if (record_count != 0) digests.push_back({"request IDs", {record_count, std::bit_cast<sql::Digest>(sum)}});
   return digests;

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/file_system_features.h"
 #include "base/read_queue.h"
+#include "storage/background_work.h"
 #include "storage/damage_state.h"
 #include "storage/pages/page_format.h"
 
@@ -238,6 +239,7 @@ void JournaledFile::publish_segment() {
   const std::shared_ptr<const Segment> segment = std::exchange(committed_segment_, nullptr);
   journal_page_count_ += segment->numbers.size();
   for (size_t index = 0; const PageNumber number : segment->numbers) {
+    pace_background_work();
     Shard& shard = shards_[number % shards_.size()];
     const std::scoped_lock lock(shard.mutex);
     shard.locations[number] = segment->get_location(index++);

@@ -4,6 +4,8 @@
 #include <boost/endian/conversion.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "storage/background_work.h"
+
 namespace quorate::storage {
 namespace {
 
@@ -40,6 +42,7 @@ class WriteSorter {
     load_digits(items, offset);
     boost::sort::pdqsort_branchless(items.begin(), items.end());
     for (auto first = items.begin(); first != items.end();) {
+      pace_background_work();
       const std::span group(first,
                             std::find_if(first, items.end(), [&](Item item) { return *first < item; }));
       first = group.end();
@@ -53,6 +56,7 @@ class WriteSorter {
 
   void load_digits(std::span<Item> items, size_t offset) const {
     for (size_t index = 0; index < items.size(); ++index) {
+      pace_background_work();
       if (index + 2 * kPrefetchDistance < items.size()) {
         __builtin_prefetch(static_cast<const void*>(&writes_[items[index + 2 * kPrefetchDistance].position]));
         __builtin_prefetch(writes_[items[index + kPrefetchDistance].position]);

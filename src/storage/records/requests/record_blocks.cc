@@ -4,6 +4,7 @@
 
 #include "base/compression.h"
 #include "base/error.h"
+#include "storage/background_work.h"
 
 namespace quorate::storage {
 namespace {
@@ -43,6 +44,7 @@ void visit_frame(const ImmutableFile& file, std::string_view frame, WriteVisitor
     const std::string block = decompress(frame, kMaxBlockBytes);
     Index index;
     for (Decoder decoder(block); !decoder.is_at_end();) {
+      pace_background_work();
       const auto write = decoder.read<StoredWrite>();
       index = index + static_cast<uint64_t>(write.index_delta);
       visitor({index, write.key, write.value});
@@ -59,6 +61,7 @@ BlockWriter::BlockWriter(FileLocation location, WritePacer pace)
     : writer_(std::move(location), FileKind::kRecords, std::move(pace)) {}
 
 uint64_t BlockWriter::add_write(const RequestWrite& write) {
+  pace_background_work();
   // A lookup decompresses a whole block, so small records must not share one with a large record.
   const bool is_large = write.value && write.value->size() >= kTargetBlockBytes;
   if (block_.size() >= kTargetBlockBytes || (is_large && !block_.empty())) {

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "storage/background_work.h"
 
 namespace quorate::storage {
 namespace {
@@ -26,6 +27,7 @@ IndexWriter::IndexWriter(FileLocation location, IndexLayout layout, WritePacer p
     : layout_(layout), writer_(std::move(location), FileKind::kIndex, std::move(pace)) {}
 
 void IndexWriter::add_entry(IndexEntry entry) {
+  pace_background_work();
   const uint64_t block_index = find_hash_range(entry.hash, layout_.get_block_count());
   while (block_index >= (filter_page_index_ + 1) * FilterPage::kBlockCount) end_filter_page();
   filter_page_.blocks[block_index - filter_page_index_ * FilterPage::kBlockCount].add_hash(entry.hash);

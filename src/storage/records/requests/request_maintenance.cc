@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
+#include "storage/background_work.h"
 #include "storage/damage_state.h"
 #include "storage/log/flush_monitor.h"
 #include "storage/records/requests/request_batch.h"
@@ -16,6 +17,7 @@ constexpr size_t kThreadCount = 2;
 constexpr double kIdleBytesPerSecond = 96.0 * kMiB;
 constexpr double kBusyBytesPerSecond = 32.0 * kMiB;
 constexpr double kCongestedBytesPerSecond = 12.0 * kMiB;
+constexpr Duration kMaxPause = std::chrono::seconds(2);  // Of one merge.
 // Bounds the memory of a generation that a background thread writes.
 constexpr size_t kMaxBatchWriteCount = 200'000;
 constexpr size_t kMaxBatchBytes = 64 * kMiB;
@@ -94,6 +96,7 @@ void RequestStore::run_unlocked(Lock& lock, std::span<const uint64_t> claimed_id
   lock.unlock();
   bool has_finished = false;
   run_tolerating_damage([&] {
+    const BackgroundWork background_work(kMaxPause);
     work();
     has_finished = true;
   });
