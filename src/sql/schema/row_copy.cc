@@ -9,7 +9,7 @@
 namespace quorate::sql {
 
 RowCopy RowCopy::translate(TransactionContext& context, const std::string& table, const std::string& source,
-                           const std::string& rowid_name, std::span<const std::string> columns,
+                           const std::string& rowid_name, const std::vector<std::string>& columns,
                            std::span<const std::string> values) {
   const std::string rowid = rowid_name.empty() ? "" : quote_identifier(rowid_name) + ", ";
   // A conflict clause of the table could drop a row.

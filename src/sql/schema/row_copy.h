@@ -10,7 +10,7 @@ struct RowCopy {
   // `values` are in the client's dialect, and name `source` as `table` without its schema. If `rowid_name` is
   // not empty, the rows keep their rowids.
   static RowCopy translate(TransactionContext& context, const std::string& table, const std::string& source,
-                           const std::string& rowid_name, std::span<const std::string> columns,
+                           const std::string& rowid_name, const std::vector<std::string>& columns,
                            std::span<const std::string> values);
 
   // For the rows of `source` that meet `condition`.
