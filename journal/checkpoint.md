@@ -16,7 +16,7 @@ four workers, a 600 MiB cache; one run each on a busy disk, so the counts are re
 | 4 | 7 | 28,735 | 1,869 | 8.7 |
 | 12 | 7 | 14,478 | 3,071 | 10.4 |
 
-4 was chosen. Filling helps only while dirty pages are dense. With a 128 MiB cache over 700 MiB, a checkpoint of 50 MiB took about 4,800 writes and 0.6 s, and the driver
+4 was chosen, and [later removed](burst-tail.md). Filling helps only while dirty pages are dense. With a 128 MiB cache over 700 MiB, a checkpoint of 50 MiB took about 4,800 writes and 0.6 s, and the driver
 fell to 27,000 commands a second: with data far larger than memory, random writes are the limit.
 
 ## Other choices, not measured against their alternatives

@@ -34,7 +34,7 @@ The slowest writes have no single cause: each hop takes two to three times as lo
 Three runs of 60 s, with [polling](busy-polling.md), had a p50 of 14.2, 13.5 and 13.2, and **a p99 of 92, 66 and 45**. The p99 of a single second was mostly 15 to 22 until second 37, 47 or 48, and then often 50 to 200.
 Those runs recorded no phases. Of two runs with two nodes on a busy machine, the one at 55,000 a second had the same pattern from second 40. There the flush had a p99 of 50 to 290 ms, while the queue and the replay stayed under 15.
 A node then wrote 60 to 150 MB a second: the log, as many zeros for its next segment, checkpoints, their write-back and request IDs. Other processes used that disk too, so the cause is likely and not proved.
-Next: `burst --breakdown` for 60 s, and then fewer bytes. The zeros and the write-back are each about a fifth by estimate, and could wait while flushes are slow.
+[burst-tail.md](burst-tail.md) continues this, and the idle node and `starvation` below.
 
 ## CPU time
 
