@@ -41,6 +41,11 @@ because an exact filter would take 8 s of hashing at each start, which a real no
 
 The computed file writes each page of a run on its own, and cannot merge neighbors.
 
+## The cost of computing
+
+Computing pages was about 37% of the loader's time in a profile of a replay, mostly for the 140 entries of an index leaf. Cells are now written in place, and an index entry needs no division. In the next profile it was about 15%.
+Stored data has no such cost, so this brings the figures nearer to it, and is no gain of the server.
+
 ## Disk space
 
 A command takes 0.19 slots and 390 bytes of new pages, so ten minutes need about 13 and 9.5 GB. Storing a changed page as its difference from the computed one would save about half, by my estimate, and cost CPU time that the figures would

@@ -106,12 +106,40 @@ The old entries of secondary indexes are still unpredicted on the master, and a 
 
 After 22 s of the burst, the list had 518,000 pages, which an idle node loaded in 11.5 s. A query for a random user then read 5.2 pages instead of 8.35, in two pairs of runs. Its time, 1.0 to 1.8 ms either way, was lost in the noise.
 
+Under a load, the list is now not loaded at all: it would add 16,000 reads a second to save at most 4,000. That is a calculation.
+
+## Where a follower's time goes
+
+The phases `batch_load`, `replay_start`, `replay_blocked` and `wait_for_prepared` separate a follower's waits.
+
+| measurement | result |
+| --- | --- |
+| a replay of 884,000 entries from a cold cache, with the files in memory, on 8 CPUs of a busy machine | 74,000 a second. It never waited for the loader. Four workers used 2.3 CPUs, of which 16% were the spin for their turn. |
+| followers that were catching up, on six machines without stolen time | 60,000 to 62,000 a second |
+| two such followers at 14,500 a second, in uneven batches: p50 and p99 in ms | replay 4 and 30, of which the load took 2 and 17 to 20. Blocking reads took under 1% of the time. |
+| a follower with half of its time stolen, beside those | replay 130 and 1,000; a read took 2 to 4 ms |
+
+So at 43,000 entries a second the replay is about 70% busy, and every stall takes three times as long to drain. **The limit is the installation in log order,** and the entries that are executed there because they depend on a recent one.
+A thread's wait for a CPU is 50 to 270 µs for each wake-up, by calculation from the tables of [time-breakdown.md](time-breakdown.md). That explains 1 ms of the 12, so the reservation of CPUs is not the main cause, as I had assumed.
+
+| change | result |
+| --- | --- |
+| [the loader sees finished reads without waiting](bugs/unreaped-journal-reads.md) | kept; not timed alone |
+| the loader has a short time slice | kept; not timed alone |
+| followers load only the listed pages, without descents of their own | **rejected:** 12 times as much time in blocking reads, on two followers in 12 periods of 5 s |
+| later batches execute while an earlier one loads | not built: after a stall of 5 ms, by calculation, under half of their entries could start, in scattered runs |
+| an entry executes on the uninstalled pages of its last dependency | not built: it needs a second dependency in the log, and by calculation cuts the serial entries from 21% to 3% with a window of 64 |
+
+[cold_latency_factors.patch](cold_latency_factors.patch) applies to 572885c2. It switches nine factors at random every 5 s of wall time, alike on all nodes, and `factor_table.py` fits their effects, so one run of five minutes compares them all.
+Two attempts on six machines were ended after a minute, because their hosts were overloaded. These factors are therefore still open: no or two reserved CPUs, polling, shorter rounds, fewer workers, jobs that wait 12 ms after their loads so that followers have their pages,
+and a wait of only 2.5 execution times for a short announced job.
+
 ## Open
 
 - **The peak is bound by CPU time,** at 110 µs a command or more: 73,000 a second on 10 CPUs of one host, and 44,000 to 47,000 on a slower one, with 27,000 reads a second beside them. The disk would allow about 180,000, at 0.6 reads a command.
   Of about 8.6 busy CPUs, execution took 3.4, the front end 1.7, the loader 1.0, readers 0.7, and the zeroing of new memory 0.5.
-- On six machines, the p50 was 40 to 70 ms on a floor of 19. The time was in the followers, whose threads waited for CPUs while others were idle or stolen. A near quorum needs all three near followers.
-- Followers wait 13 to 20 ms at p99 for the announced jobs of the ten largest users, about eight times a second. The master allows 1.25 times its own 3 ms, and no report can arrive in that time.
+- A near quorum needs all three near followers, so one host with stolen time sends commits to the far site.
+- The jobs of the ten largest users are announced, about eight times a second. Their users' commands wait for a round trip and two execution times, and hold back their connections. With 24 connections, the master's queue had a p99 of 30 ms in one run on a busy machine.
 - A batch passes through the loader's thread even if all of its pages are cached. Starting it at once was not tried.
-- Nothing slows the master for a voter that lags. One was 490,000 entries behind when the master's site was lost, and writes resumed after 18 s.
-- After an outage, one node resumed in 4.8 s (one run), and six machines in 17 s, where the slowest replayed 814,000 entries. A replay reads 0.95 pages an entry, beside 2.9 GB of filters. The wait for absent voters now overlaps it.
+- After an outage, one node resumed in 4.8 s (one run), and six machines in 17 s, where the slowest replayed 814,000 entries. A replay reads 0.95 pages an entry, beside 2.9 GB of filters.
+  It runs at the rate above, so 5 s need either a checkpoint cycle of about 3 s or a faster replay.

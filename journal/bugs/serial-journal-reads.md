@@ -7,7 +7,4 @@
 - Result: One source sent 50 MiB/s to two receivers together, at a load average of 125. The run with 2 to 15 MiB/s had a load average of 230 to 260, so the two are not comparable, and neither change was timed alone.
 - Test: `JournaledFileTest.RangeTakesOneReadForEachSegment`.
 
-## Open
-
-The same history still fails on that machine. The deltas now took 19 s, but the two nodes then followed for 70 s without catching up, and served only after the load had ended.
-The likely cause is that replay without spare CPU time is no faster than the master, which nothing slows for a voter that no quorum needs. The history has not been recorded on an idle machine.
+The history's other causes are in [writes-wait-for-snapshots.md](writes-wait-for-snapshots.md).

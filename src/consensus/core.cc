@@ -436,6 +436,10 @@ void Core::report_slow_disk() {
   components_->context.log_health.mark_slow(components_->context.now);
 }
 
+void Core::set_stolen_cpu_share(double share) {
+  components_->peers.set_stolen_cpu_share(share);
+}
+
 ReadId Core::request_read_index() {
   return components_->read_client.add_read();
 }

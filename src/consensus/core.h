@@ -67,6 +67,8 @@ class Core {
   void set_page_read_wait(Duration wait);
   // For kSlowDiskHoldPeriod, any voter with a fast disk is better placed.
   void report_slow_disk();
+  // The share of this node's CPU time that its hypervisor withholds. A high one makes it a worse master.
+  void set_stolen_cpu_share(double share);
 
   // Returns an ID, greater than all earlier ones, that a later ReadIndexReady covers. The core retries
   // across masters without limit, so the caller applies its own timeout.

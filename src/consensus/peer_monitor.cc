@@ -6,6 +6,10 @@
 namespace quorate::consensus {
 namespace {
 
+// For each share of the CPU time that is stolen, beyond the free one.
+constexpr Duration kStolenCpuPenalty = 40ms;
+constexpr double kFreeStolenShare = 0.2;
+
 constexpr Duration kRoundTripPeriod = 20s;
 constexpr int kMissedPingLimit = 3;
 constexpr Duration kPingReplyTimeout = 500ms;
@@ -145,6 +149,8 @@ std::optional<uint64_t> PeerMonitor::compute_placement_cost_us() const {
   const LogHealth& health = context_.log_health;
   if (context_.master == context_.self ? health.is_slow() : health.may_be_slow() || health.has_backlog())
     cost += kSlowDiskPenalty;
+  // At most about 20 ms, so the mastership stays among the near sites.
+  cost += std::chrono::duration_cast<Duration>(kStolenCpuPenalty * std::max(stolen_share_ - kFreeStolenShare, 0.0));
   if (context_.log.get_refusal()) cost += kRefusalPenalty;
   return to_microseconds(cost);
 }

@@ -25,6 +25,7 @@ class PeerMonitor {
   void run_timers();
   // Pings `id` at the next tick, whatever its interval.
   void request_ping(NodeId id);
+  void set_stolen_cpu_share(double share) { stolen_share_ = share; }  // See Core.
 
   std::vector<NodeId> get_peer_ids() const;
   const std::string& get_own_site() const { return own_config_.site; }
@@ -82,6 +83,7 @@ class PeerMonitor {
   const Peer* find_reachable_peer(NodeId id) const;
 
   Context& context_;
+  double stolen_share_ = 0;
   NodeConfig own_config_;
   std::map<NodeId, Peer> peers_;
   std::optional<std::vector<NodeConfig>> announced_peers_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace quorate::consensus {
 namespace {
@@ -9,8 +10,9 @@ namespace {
 // A voter executes this backlog during the election that follows the loss of the master.
 constexpr Duration kMinPacedLag = 400ms;
 constexpr Duration kMaxPacedLag = 5s;
-// Of the master's rate, what a paced voter must execute at least, and what the pacing aims for.
-constexpr uint64_t kMinVoterRatePercent = 50;
+// What a paced voter must execute at least, of the master's rate without pacing.
+constexpr uint64_t kMinVoterRatePercent = 80;
+// What the pacing aims for, of the master's present rate.
 constexpr uint64_t kTargetVoterRatePercent = 110;
 
 constexpr Duration kSampleInterval = 100ms;
@@ -21,20 +23,47 @@ constexpr uint64_t kMaxSpeedPercent = 115;
 
 constexpr Duration kPacingPeriod = 6ms;
 constexpr double kMinRunningShare = 1.0 / 3;
+// Pacing hides the rate that the clients offer, so it stops this often to measure that.
+constexpr Duration kProbeInterval = 2s;
 
 }  // namespace
 
 void VoterPacer::run_timers() {
   if (samples_.empty() || context_.now - samples_.back().time >= kSampleInterval) {
     add_sample();
-    running_share_ =
-        std::clamp(running_share_ * static_cast<double>(find_speed_percent()) / 100, kMinRunningShare, 1.0);
+    update_running_share();
   }
   const Duration offset = context_.now.time_since_epoch() % kPacingPeriod;
   const auto running_time = std::chrono::duration_cast<Duration>(kPacingPeriod * running_share_);
   is_pausing_ = offset >= running_time;
   if (running_time < kPacingPeriod)
     context_.request_wakeup(context_.now - offset + (is_pausing_ ? kPacingPeriod : running_time));
+}
+
+void VoterPacer::update_running_share() {
+  const TimePoint now = context_.now;
+  if (running_share_ < 1 && now - unpaced_time_ >= kProbeInterval) {
+    running_share_ = 1;
+    probe_end_ = now + kRateWindow;
+  }
+  if (probe_end_ && now < *probe_end_) return;
+  if (running_share_ == 1) {
+    unpaced_time_ = now;
+    unpaced_count_ = count_appended_entries();
+  }
+  const bool has_probed = std::exchange(probe_end_, std::nullopt).has_value();
+  absl::flat_hash_map<NodeId, uint64_t> allowed_percents;
+  for (const NodeId id : context_.get_quorum().get_voters()) {
+    if (is_current(id)) {
+      abandoned_ids_.erase(id);
+      allowed_percents[id] = kMaxSpeedPercent;
+      continue;
+    }
+    allowed_percents[id] = abandoned_ids_.contains(id) ? 0 : get_allowed_percent(id);
+    if (has_probed && allowed_percents[id] == 0) abandoned_ids_.insert(id);
+  }
+  running_share_ = std::clamp(running_share_ * static_cast<double>(find_speed_percent(allowed_percents)) / 100,
+                              kMinRunningShare, 1.0);
 }
 
 void VoterPacer::add_sample() {
@@ -51,38 +80,44 @@ const VoterPacer::Sample* VoterPacer::find_sample(Duration age) const {
   return found == newest_first.end() ? nullptr : &*found;
 }
 
-uint64_t VoterPacer::get_allowed_percent(NodeId id) const {
-  if (id == context_.self) return kMaxSpeedPercent;
-  const Progress* follower = replicator_.find_follower(id);
-  if (follower == nullptr || !follower->is_active(context_.now)) return 0;
-  const Index vote = follower->get_vote();
-  // One flush ends the wait of all received batches, however many they are.
-  const Acknowledgement& acknowledgement = follower->acknowledgement;
-  const uint64_t unflushed_count = acknowledgement.received_index -
-                                   std::min(acknowledgement.flushed_index, acknowledgement.received_index);
-  const Sample* due = find_sample(kMinPacedLag + peers_.get_round_trip(id).value_or(Duration()));
-  if (due == nullptr || vote + unflushed_count >= due->end_index) return kMaxSpeedPercent;
-  // It may have been behind since before this mastership.
-  if (vote < samples_.front().end_index) return 0;
+uint64_t VoterPacer::count_appended_entries() const {
+  const Sample* earlier = find_sample(kRateWindow);
+  return earlier == nullptr ? 0 : samples_.back().end_index - earlier->end_index;
+}
 
-  const Sample& earlier = *find_sample(kRateWindow);
-  const Index earlier_vote = earlier.get_vote(id);
+bool VoterPacer::is_current(NodeId id) const {
+  if (id == context_.self) return true;
+  const Progress* follower = replicator_.find_follower(id);
+  if (follower == nullptr || !follower->is_active(context_.now)) return false;
+  // One flush ends the wait of all received batches, however many they are.
+  const Index received_index = follower->acknowledgement.received_index;
+  const uint64_t unflushed_count =
+      received_index - std::min(follower->acknowledgement.flushed_index, received_index);
+  const Sample* due = find_sample(kMinPacedLag + peers_.get_round_trip(id).value_or(Duration()));
+  return due == nullptr || follower->get_vote() + unflushed_count >= due->end_index;
+}
+
+uint64_t VoterPacer::get_allowed_percent(NodeId id) const {
+  const Index vote = samples_.back().get_vote(id);
+  const Sample* due = find_sample(kMinPacedLag);
+  // It may have been behind since before this mastership.
+  if (due == nullptr || vote < samples_.front().end_index) return 0;
+  const Index earlier_vote = find_sample(kRateWindow)->get_vote(id);
   // The rate of a voter that has just resumed is not known yet.
   if (due->get_vote(id) >= earlier_vote || earlier_vote >= vote) return 0;
-  const uint64_t appended_count = std::max<uint64_t>(samples_.back().end_index - earlier.end_index, 1);
-  const uint64_t rate_percent = (vote - earlier_vote) * 100 / appended_count;
-  if (rate_percent < kMinVoterRatePercent) return 0;
-  return std::clamp(rate_percent * 100 / kTargetVoterRatePercent, kMinSpeedPercent, kMaxSpeedPercent);
+  const uint64_t voted_count = vote - earlier_vote;
+  const uint64_t appended_count = std::max<uint64_t>(count_appended_entries(), 1);
+  if (voted_count * 100 < std::max(appended_count, unpaced_count_) * kMinVoterRatePercent) return 0;
+  return std::clamp(voted_count * 100 * 100 / appended_count / kTargetVoterRatePercent, kMinSpeedPercent,
+                    kMaxSpeedPercent);
 }
 
 // After each possible loss, the fastest remaining quorum counts. Voters that are all in one site can only
 // lose single nodes.
-uint64_t VoterPacer::find_speed_percent() const {
+uint64_t VoterPacer::find_speed_percent(const absl::flat_hash_map<NodeId, uint64_t>& allowed_percents) const {
   const Quorum& quorum = context_.get_quorum();
   const bool loses_sites = quorum.get_memberships().back().spans_two_sites();
   const auto get_site = [&](NodeId id) -> const std::string& { return quorum.find_member(id)->config.site; };
-  absl::flat_hash_map<NodeId, uint64_t> allowed_percents;
-  for (const NodeId id : quorum.get_voters()) allowed_percents[id] = get_allowed_percent(id);
   uint64_t speed_percent = kMaxSpeedPercent;
   for (const NodeId lost_id : quorum.get_voters()) {
     const Index quorum_percent = quorum.get_voted_index([&](NodeId id) {

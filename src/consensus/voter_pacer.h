@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <optional>
+#include <set>
 
 #include "consensus/replicator.h"
 
@@ -11,7 +13,7 @@ namespace quorate::consensus {
 // Slows a master down while a voter falls behind that the loss of a site would make necessary. No write could
 // commit after that loss until the voter had executed its backlog. The master starts commands only during a
 // share of every few milliseconds. So pacing causes no gap, and costs little while the master has time to
-// spare. A voter that is stopped, much slower than the master or far behind slows nothing. See
+// spare. A voter that is stopped, over a fifth slower than the master or far behind slows nothing. See
 // journal/voter-pacing.md.
 class VoterPacer {
  public:
@@ -34,11 +36,14 @@ class VoterPacer {
   };
 
   void add_sample();
+  void update_running_share();
   // Returns the newest sample that is `age` old, or null.
   const Sample* find_sample(Duration age) const;
-  // The speed that the voter allows, in percent of the present one, or 0 if it cannot be kept current.
+  uint64_t count_appended_entries() const;  // In the window for rates.
+  bool is_current(NodeId id) const;
+  // The speed that a voter which is behind allows, in percent of the present one, or 0 if that would cost too much.
   uint64_t get_allowed_percent(NodeId id) const;
-  uint64_t find_speed_percent() const;
+  uint64_t find_speed_percent(const absl::flat_hash_map<NodeId, uint64_t>& allowed_percents) const;
 
   Context& context_;
   const PeerMonitor& peers_;
@@ -46,6 +51,10 @@ class VoterPacer {
   std::deque<Sample> samples_;
   double running_share_ = 1;
   bool is_pausing_ = false;
+  TimePoint unpaced_time_;
+  uint64_t unpaced_count_ = 0;  // count_appended_entries at that time.
+  std::optional<TimePoint> probe_end_;
+  std::set<NodeId> abandoned_ids_;  // A probe has found them too slow, and they have not caught up since.
 };
 
 }  // namespace quorate::consensus

@@ -109,6 +109,7 @@ class Runtime {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<TimePoint> first_event_at_;  // Of the engine's events that this thread has not taken.
   TimePoint polled_at_;
+  TimePoint overloaded_at_;
   TimePoint next_sample_at_;
   TimePoint worked_at_;  // When a write, a read or a batch last passed this thread.
 

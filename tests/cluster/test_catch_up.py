@@ -84,14 +84,14 @@ def test_one_transfer_suffices_when_it_outlasts_the_retained_log(start_cluster):
     assert count_snapshots(node) == 1
 
 
-@pytest.mark.parametrize("fault", ["full disk", "crash"])
+@pytest.mark.parametrize("fault", ["full disk", "crash", "lost source"])
 def test_transfer_that_fails_halfway_is_completed_unaided(start_cluster, fault):
     cluster = start_cluster(*FLAGS, needs_emulation=True)
     node = cluster.get_node("c1")
     with Load(cluster) as load:
         cluster.control("wipe c1")
         load.write_megabytes(200)
-        limit_bandwidth(cluster, 100)
+        limit_bandwidth(cluster, 10 if fault == "lost source" else 100)
         cluster.control("start c1")
         wait_for_transfer(node)
         if fault == "crash":
@@ -99,6 +99,10 @@ def test_transfer_that_fails_halfway_is_completed_unaided(start_cluster, fault):
                        "c1 has received 64 MiB")
             cluster.control("kill c1")
             cluster.control("start c1")
+        elif fault == "lost source":
+            cluster.control("isolate c")
+            wait_until(lambda: "the source is unreachable" in node.read_log(), "c1 gives up its source")
+            cluster.control("heal")
         else:
             with limit_file_size(cluster.get_process_id(node), 2**20):
                 wait_until(lambda: "File too large" in node.read_log(), "a write fails")

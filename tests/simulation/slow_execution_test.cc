@@ -45,6 +45,21 @@ TEST_F(SlowExecutionTest, MasterStaysAfterBriefSlowPageReads) {
   EXPECT_EQ(get_master().get_core().get_term(), term);
 }
 
+TEST_F(SlowExecutionTest, MasterMovesOnlyToAVoterThatLosesClearlyLessCpuTime) {
+  const auto set_stolen_share = [](Node& node, double share) {
+    node.run_input([&](consensus::Core& core) { core.set_stolen_cpu_share(share); });
+  };
+  Node& first_master = get_master();
+  Node& neighbor = get_node(first_master.get_config().name == "a1" ? "a2" : "a1");
+  set_stolen_share(neighbor, 0.45);
+  set_stolen_share(first_master, 0.5);
+  cluster_->run_for(3s);
+  EXPECT_EQ(&get_master(), &first_master);
+  set_stolen_share(neighbor, 0.1);
+  cluster_->run_for(2s);
+  EXPECT_EQ(&get_master(), &neighbor);
+}
+
 TEST_F(SlowExecutionTest, VoterWithABacklogDoesNotWinTheElection) {
   const std::string master_name = get_master().get_config().name;
   get_node(master_name == "a1" ? "a2" : "a1").conditions.max_execution_time = 200ms;

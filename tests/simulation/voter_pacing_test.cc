@@ -47,9 +47,9 @@ class VoterPacingTest : public ClusterTest {
 TEST_F(VoterPacingTest, WritesResumeSoonAfterASiteLossBesideASlowerVoter) {
   start_load();
   const uint64_t unpaced_count = count_commits(2s);
-  set_speed("c2", 0.7);
-  EXPECT_LT(measure_longest_commit_gap(8s), 20ms);
-  EXPECT_GT(count_commits(2s), unpaced_count * 65 / 100);
+  set_speed("c2", 0.9);
+  EXPECT_LT(measure_longest_commit_gap(12s), 20ms);
+  EXPECT_GT(count_commits(2s), unpaced_count * 80 / 100);
   cluster_->kill_processes("a1 a2");
   EXPECT_LT(measure_longest_commit_gap(3s), 1s) << cluster_->describe_nodes();
 }
@@ -60,16 +60,16 @@ TEST_F(VoterPacingTest, SingleSiteKeepsBothFollowersCurrent) {
   start_and_settle("a1 a2 a3");
   const std::string master_name = get_master().get_config().name;
   cluster_->set_write_load(kWriteInterval);
-  set_speed(master_name == "a3" ? "a2" : "a3", 0.7);
-  cluster_->run_for(8s);
+  set_speed(master_name == "a3" ? "a2" : "a3", 0.9);
+  cluster_->run_for(12s);
   cluster_->kill_processes(master_name);
   EXPECT_LT(measure_longest_commit_gap(3s), 1s) << cluster_->describe_nodes();
 }
 
 TEST_F(VoterPacingTest, PacingEndsWithTheVotersSlowness) {
   start_load();
-  set_speed("b1", 0.7);
-  EXPECT_GT(measure_max_paused_share(3s), 0);
+  set_speed("b1", 0.9);
+  EXPECT_GT(measure_max_paused_share(6s), 0);
   set_speed("b1", 5);
   cluster_->run_for(2s);
   EXPECT_EQ(measure_max_paused_share(2s), 0);
@@ -77,10 +77,20 @@ TEST_F(VoterPacingTest, PacingEndsWithTheVotersSlowness) {
 
 TEST_F(VoterPacingTest, PacedVoterThatStopsCausesNoGap) {
   start_load();
-  set_speed("c2", 0.7);
-  cluster_->run_for(3s);
+  set_speed("c2", 0.9);
+  ASSERT_GT(measure_max_paused_share(6s), 0);
   get_node("c2").pause_process();
   EXPECT_LT(measure_longest_commit_gap(2s), 20ms);
+  EXPECT_EQ(measure_max_paused_share(2s), 0);
+}
+
+TEST_F(VoterPacingTest, PacingEndsIfClientsOfferMuchMoreThanTheVoterExecutes) {
+  start_load();
+  set_speed("c2", 0.9);
+  ASSERT_GT(measure_max_paused_share(6s), 0);
+  cluster_->set_write_load(kWriteInterval * 2 / 3);
+  cluster_->run_for(3s);
+  cluster_->set_write_load(kWriteInterval);
   EXPECT_EQ(measure_max_paused_share(2s), 0);
 }
 
@@ -91,7 +101,7 @@ TEST_F(VoterPacingTest, StoppedOrVerySlowVoterSlowsNothing) {
       [](Node& node) { node.conditions.is_executor_stopped = true; },
       [](Node& node) { node.conditions.is_disk_hung = true; },
       [](Node& node) { node.conditions.min_flush_time = 250ms; },
-      [&](Node& node) { set_speed(node.get_config().name, 0.3); }};
+      [&](Node& node) { set_speed(node.get_config().name, 0.6); }};
   for (size_t index = 0; index < faults.size(); ++index) {
     start_load();
     faults[index](get_node("b1"));
@@ -110,8 +120,8 @@ TEST_F(VoterPacingTest, ReturningVoterSlowsNothing) {
 
 TEST_F(VoterPacingTest, VoterThatNoSurvivingQuorumNeedsSlowsNothing) {
   start_load("a1 a2 a3 b1 b2 b3 c1 c2 c3");
-  set_speed("c3", 0.7);
-  EXPECT_EQ(measure_max_paused_share(3s), 0);
+  set_speed("c3", 0.9);
+  EXPECT_EQ(measure_max_paused_share(6s), 0);
 }
 
 }  // namespace

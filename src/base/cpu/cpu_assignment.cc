@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -27,6 +28,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kSampleInterval = std::chrono::milliseconds(100);
 // A process that uses less measures nothing else, so that it stays idle.
 constexpr double kIdleUsage = 0.05;
+constexpr double kStolenShareSmoothing = 0.05;  // For one sample.
 
 // The kernel's struct sched_attr, which glibc 2.36 lacks.
 struct SchedulingAttributes {
@@ -52,6 +54,7 @@ struct alignas(64) PollingState {
 
 PollingState polling;
 std::atomic<bool> is_shedding_load = false;
+std::atomic<double> stolen_share = 0;
 thread_local size_t current_worker_index = kNoWorker;
 
 Seconds read_cpu_clock(clockid_t clock_id) {
@@ -60,22 +63,29 @@ Seconds read_cpu_clock(clockid_t clock_id) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-// The time for which `cpus` have been idle or stolen, or nullopt if /proc/stat does not list them all.
-// Unlike the busy time, a tickless kernel measures this exactly.
-std::optional<Seconds> read_unused_time(const cpu_set_t& cpus) {
+// Unlike the busy time, a tickless kernel measures these exactly.
+struct UnusedTime {
+  Seconds idle_or_stolen{};
+  Seconds stolen{};
+};
+
+// Returns nullopt if /proc/stat does not list all of `cpus`.
+std::optional<UnusedTime> read_unused_time(const cpu_set_t& cpus) {
   std::ifstream file("/proc/stat");
-  uint64_t tick_count = 0;
+  const Seconds tick(1.0 / static_cast<double>(sysconf(_SC_CLK_TCK)));
+  UnusedTime time;
   int cpu_count = 0;
   for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
     std::istringstream fields(line.substr(3));
     std::array<uint64_t, 9> values{};  // The number, user, nice, system, idle, iowait, irq, softirq, steal.
     for (uint64_t& value : values) fields >> value;
     if (line[3] == ' ' || !fields || !CPU_ISSET(values[0], &cpus)) continue;
-    tick_count += values[4] + values[5] + values[8];
+    time.idle_or_stolen += tick * (values[4] + values[5] + values[8]);
+    time.stolen += tick * values[8];
     ++cpu_count;
   }
   if (cpu_count != CPU_COUNT(&cpus)) return std::nullopt;
-  return Seconds(static_cast<double>(tick_count) / static_cast<double>(sysconf(_SC_CLK_TCK)));
+  return time;
 }
 
 // Thread-safe.
@@ -204,10 +214,11 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
       metrics::get_gauge("quorate_reserved_cpus", "CPUs that one worker each has to itself");
   auto& polling_gauge =
       metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
+  auto& stolen_gauge = metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
   CpuPlan plan;
   TimePoint sampled_at = Clock::now();
   Seconds process_time = read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
-  std::optional<Seconds> unused_time;
+  std::optional<UnusedTime> unused_time;
   while (wakeup.wait(kSampleInterval)) {
     const TimePoint now = Clock::now();
     const Seconds elapsed = now - std::exchange(sampled_at, now);
@@ -215,13 +226,18 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     const double own_usage = (process_time - old_process_time) / elapsed;
     if (own_usage < kIdleUsage) {
       unused_time.reset();
+      stolen_gauge.Set(stolen_share = 0);
       continue;
     }
     const cpu_set_t cpus = get_process_cpus();
-    const std::optional<Seconds> old_unused_time = std::exchange(unused_time, read_unused_time(cpus));
+    const std::optional<UnusedTime> old_unused_time = std::exchange(unused_time, read_unused_time(cpus));
     CpuPlan::Usage usage = get_assignment().take_worker_usage(elapsed);
     if (!old_unused_time || !unused_time) continue;
-    const double busy_usage = CPU_COUNT(&cpus) - (*unused_time - *old_unused_time) / elapsed;
+    const double busy_usage = CPU_COUNT(&cpus) - (unused_time->idle_or_stolen - old_unused_time->idle_or_stolen) / elapsed;
+    const double stolen_usage = (unused_time->stolen - old_unused_time->stolen) / elapsed;
+    // A change of the mask makes the difference meaningless.
+    stolen_share = std::lerp(stolen_share.load(), std::clamp(stolen_usage / CPU_COUNT(&cpus), 0.0, 1.0), kStolenShareSmoothing);
+    stolen_gauge.Set(stolen_share);
     usage.cpu_count = CPU_COUNT(&cpus);
     usage.other_threads = own_usage - usage.workers;
     usage.other_processes = busy_usage - own_usage;
@@ -303,6 +319,10 @@ bool may_worker_poll() {
 
 bool may_network_poll() {
   return polling.is_beneficial && polling.lender_index != kNoWorker && !polling.is_lender_active;
+}
+
+double get_stolen_cpu_share() {
+  return stolen_share;
 }
 
 CpuAssigner::CpuAssigner(bool allows_polling)

@@ -16,6 +16,8 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // Also follows the node's start, so that it knows all sources.
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
+// A transfer that has less does not wait for its source to return.
+constexpr uint64_t kMinAwaitedTransferBytes = 64 * kMiB;
 constexpr Duration kRetentionInterval = std::chrono::seconds(5);
 constexpr Duration kRestartTurnTimeout = std::chrono::seconds(60);
 constexpr Duration kSpaceReportInterval = std::chrono::seconds(60);
@@ -99,12 +101,13 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
                                     .is_stalled = true,
                                     .may_have_diverged = request.has_diverged && !has_failed_on_damage()};
   std::this_thread::sleep_until(started_at_ + kRetryDelay);
-  for (;; std::this_thread::sleep_for(kRetryDelay)) {
+  for (bool has_lost_source = false;; std::this_thread::sleep_for(has_lost_source ? Duration() : kRetryDelay)) {
     const bool is_overdue = Clock::now() >= switch_time;
     const Sources sources =
-        choose_source(request.min_index, is_overdue) ? find_sources(request.min_index) : Sources();
+        choose_source(request.min_index, is_overdue || !has_much_to_resume()) ? find_sources(request.min_index) : Sources();
     options.accepts_loss = false;
     if (sources.intact) try_transfer(*sources.intact, CopyKinds::kAny, options);
+    has_lost_source = sources.intact && !is_reachable(*sources.intact);
     restart_if_refusal_is_repaired();
     for (const NodeId source : sources.damaged) try_transfer(source, CopyKinds::kDelta, options);
     if (!is_overdue || sources.damaged.empty()) continue;
@@ -188,7 +191,8 @@ SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds 
                         {.on_progress = check_progress,
                          .accepts_damaged_pages = true,
                          .accepts_damaged_records = kinds == CopyKinds::kFullWithDamagedRecords,
-                         .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
+                         .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this),
+                         .on_wait = [&] { check_source(source); }});
   try {
     // The source's last checkpoint may be older than the master's, up to which that trims its log.
     const snapshot_protocol::SourceState state = client.call_source(snapshot_protocol::Describe{});
@@ -219,6 +223,23 @@ SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds 
     discard_transfer();
   }
   return Failure::kOther;
+}
+
+bool SnapshotFetcher::is_reachable(NodeId id) {
+  return query_core([&](const Core& core) { return core.get_round_trip(id).has_value(); });
+}
+
+bool SnapshotFetcher::has_much_to_resume() const {
+  uint64_t byte_count = 0;
+  std::error_code error;  // There may be no transfer.
+  for (const auto& entry : fs::recursive_directory_iterator(directory_.get_incoming_path(), error))
+    byte_count += entry.is_regular_file() ? entry.file_size() : 0;
+  return byte_count >= kMinAwaitedTransferBytes;
+}
+
+// All writes may be waiting for this node, so another source is better than the timeout of a reply.
+void SnapshotFetcher::check_source(NodeId source) {
+  if (!is_reachable(source) && !has_much_to_resume()) throw TransferError("the source is unreachable");
 }
 
 void SnapshotFetcher::report_missing_space(uint64_t required_bytes) {
@@ -267,7 +288,7 @@ SnapshotFetcher::Sources SnapshotFetcher::find_sources(Index min_index) {
   for (const NodeId source : sources) {
     try {
       using enum snapshot_protocol::QueryDamage::Reply;
-      const auto reply = SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{});
+      const auto reply = SnapshotClient(rpc_, source, {.on_wait = [&] { check_source(source); }}).call_source(snapshot_protocol::QueryDamage{});
       if (reply == kIntact) return {.intact = source};
       if (reply == kDamaged) damaged.push_back(source);
     } catch (const TransferError& error) {

@@ -55,6 +55,9 @@ class SnapshotFetcher {
   void fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
   void install_snapshot(SnapshotClient& client, const storage::CheckpointMetadata& snapshot);
   void discard_transfer();
+  bool is_reachable(NodeId id);
+  bool has_much_to_resume() const;
+  void check_source(NodeId source);
 
   RpcEndpoint& rpc_;
   const DataDirectory& directory_;

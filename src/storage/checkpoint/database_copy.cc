@@ -16,7 +16,7 @@ constexpr const char* kProgressFileName = "copy_progress";
 constexpr uint64_t kChunksPerProgressWrite = 16;
 static_assert(kChunksPerProgressWrite < DatabaseCopySource::kWindowChunkCount / 2);
 // Changed pages are scattered. Read one at a time, they would fall behind the checkpoints of a burst.
-constexpr size_t kRangesPerThread = 16;
+constexpr size_t kRangesPerThread = 4;
 
 uint64_t make_copy_id() {
   std::random_device device;

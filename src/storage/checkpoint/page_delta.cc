@@ -13,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDescriptionFileName = "description";
-constexpr uint64_t kPagesPerRead = 256;
+constexpr uint64_t kPagesPerRead = 2048;
 
 template <typename Contents>
 Contents require_file(std::optional<Contents> contents, const fs::path& path) {
@@ -84,7 +84,7 @@ class DeltaApplier {
 
     const std::unique_ptr<File> database =
         file_system_.open_file(directory_ / kDatabaseFileName, Caching::kDirect);
-    PageWriter writer(*database, skip_pacing);
+    PageWriter writer(*database, skip_pacing, /*max_unflushed_bytes=*/SIZE_MAX);  // No log shares the disk yet.
     const auto write_page = [&](PageNumber number, const AlignedPage& page) {
       const PageSpan output = writer.add_page(number);
       copy_page(page.bytes, output);
