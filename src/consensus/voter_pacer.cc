@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <utility>
 
 namespace quorate::consensus {
 namespace {
@@ -42,16 +41,17 @@ void VoterPacer::run_timers() {
 
 void VoterPacer::update_running_share() {
   const TimePoint now = context_.now;
+  if (running_share_ < 1) paced_time_ = now;
   if (running_share_ < 1 && now - unpaced_time_ >= kProbeInterval) {
     running_share_ = 1;
     probe_end_ = now + kRateWindow;
   }
-  if (probe_end_ && now < *probe_end_) return;
+  if (now < probe_end_) return;
   if (running_share_ == 1) {
     unpaced_time_ = now;
     unpaced_count_ = count_appended_entries();
   }
-  const bool has_probed = std::exchange(probe_end_, std::nullopt).has_value();
+  const bool has_probed = running_share_ == 1 && now - paced_time_ < kProbeInterval;
   absl::flat_hash_map<NodeId, uint64_t> allowed_percents;
   for (const NodeId id : context_.get_quorum().get_voters()) {
     if (is_current(id)) {

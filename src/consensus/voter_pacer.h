@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <optional>
 #include <set>
 
 #include "consensus/replicator.h"
@@ -53,8 +52,9 @@ class VoterPacer {
   bool is_pausing_ = false;
   TimePoint unpaced_time_;
   uint64_t unpaced_count_ = 0;  // count_appended_entries at that time.
-  std::optional<TimePoint> probe_end_;
-  std::set<NodeId> abandoned_ids_;  // A probe has found them too slow, and they have not caught up since.
+  TimePoint paced_time_;
+  TimePoint probe_end_;
+  std::set<NodeId> abandoned_ids_;  // Too slow just after the pacing ended, and not current since.
 };
 
 }  // namespace quorate::consensus
