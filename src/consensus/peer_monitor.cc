@@ -150,7 +150,8 @@ std::optional<uint64_t> PeerMonitor::compute_placement_cost_us() const {
   if (context_.master == context_.self ? health.is_slow() : health.may_be_slow() || health.has_backlog())
     cost += kSlowDiskPenalty;
   // At most about 20 ms, so the mastership stays among the near sites.
-  cost += std::chrono::duration_cast<Duration>(kStolenCpuPenalty * std::max(stolen_share_ - kFreeStolenShare, 0.0));
+  cost += std::chrono::duration_cast<Duration>(kStolenCpuPenalty *
+                                               std::max(stolen_share_ - kFreeStolenShare, 0.0));
   if (context_.log.get_refusal()) cost += kRefusalPenalty;
   return to_microseconds(cost);
 }

@@ -62,8 +62,9 @@ void VoterPacer::update_running_share() {
     allowed_percents[id] = abandoned_ids_.contains(id) ? 0 : get_allowed_percent(id);
     if (has_probed && allowed_percents[id] == 0) abandoned_ids_.insert(id);
   }
-  running_share_ = std::clamp(running_share_ * static_cast<double>(find_speed_percent(allowed_percents)) / 100,
-                              kMinRunningShare, 1.0);
+  running_share_ =
+      std::clamp(running_share_ * static_cast<double>(find_speed_percent(allowed_percents)) / 100,
+                 kMinRunningShare, 1.0);
 }
 
 void VoterPacer::add_sample() {

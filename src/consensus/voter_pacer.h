@@ -40,7 +40,8 @@ class VoterPacer {
   const Sample* find_sample(Duration age) const;
   uint64_t count_appended_entries() const;  // In the window for rates.
   bool is_current(NodeId id) const;
-  // The speed that a voter which is behind allows, in percent of the present one, or 0 if that would cost too much.
+  // The speed that a voter which is behind allows, in percent of the present one, or 0 if that would cost too
+  // much.
   uint64_t get_allowed_percent(NodeId id) const;
   uint64_t find_speed_percent(const absl::flat_hash_map<NodeId, uint64_t>& allowed_percents) const;
 

@@ -214,7 +214,8 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
       metrics::get_gauge("quorate_reserved_cpus", "CPUs that one worker each has to itself");
   auto& polling_gauge =
       metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
-  auto& stolen_gauge = metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
+  auto& stolen_gauge =
+      metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
   CpuPlan plan;
   TimePoint sampled_at = Clock::now();
   Seconds process_time = read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
@@ -233,10 +234,12 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     const std::optional<UnusedTime> old_unused_time = std::exchange(unused_time, read_unused_time(cpus));
     CpuPlan::Usage usage = get_assignment().take_worker_usage(elapsed);
     if (!old_unused_time || !unused_time) continue;
-    const double busy_usage = CPU_COUNT(&cpus) - (unused_time->idle_or_stolen - old_unused_time->idle_or_stolen) / elapsed;
+    const double busy_usage =
+        CPU_COUNT(&cpus) - (unused_time->idle_or_stolen - old_unused_time->idle_or_stolen) / elapsed;
     const double stolen_usage = (unused_time->stolen - old_unused_time->stolen) / elapsed;
     // A change of the mask makes the difference meaningless.
-    stolen_share = std::lerp(stolen_share.load(), std::clamp(stolen_usage / CPU_COUNT(&cpus), 0.0, 1.0), kStolenShareSmoothing);
+    stolen_share = std::lerp(stolen_share.load(), std::clamp(stolen_usage / CPU_COUNT(&cpus), 0.0, 1.0),
+                             kStolenShareSmoothing);
     stolen_gauge.Set(stolen_share);
     usage.cpu_count = CPU_COUNT(&cpus);
     usage.other_threads = own_usage - usage.workers;

@@ -56,7 +56,8 @@ inline void pause_polling() {
   for (int count = 0; count < kPauseCount; ++count) boost::atomics::detail::pause();
 }
 
-// Of the process's CPUs, the share of the last seconds that the hypervisor has withheld. 0 while the process is idle.
+// Of the process's CPUs, the share of the last seconds that the hypervisor has withheld. 0 while the process
+// is idle.
 double get_stolen_cpu_share();
 
 // Measures the usage of the CPUs, and updates the masks. Without one, no mask is ever changed.

@@ -101,10 +101,12 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
                                     .is_stalled = true,
                                     .may_have_diverged = request.has_diverged && !has_failed_on_damage()};
   std::this_thread::sleep_until(started_at_ + kRetryDelay);
-  for (bool has_lost_source = false;; std::this_thread::sleep_for(has_lost_source ? Duration() : kRetryDelay)) {
+  for (bool has_lost_source = false;;
+       std::this_thread::sleep_for(has_lost_source ? Duration() : kRetryDelay)) {
     const bool is_overdue = Clock::now() >= switch_time;
-    const Sources sources =
-        choose_source(request.min_index, is_overdue || !has_much_to_resume()) ? find_sources(request.min_index) : Sources();
+    const Sources sources = choose_source(request.min_index, is_overdue || !has_much_to_resume())
+                                ? find_sources(request.min_index)
+                                : Sources();
     options.accepts_loss = false;
     if (sources.intact) try_transfer(*sources.intact, CopyKinds::kAny, options);
     has_lost_source = sources.intact && !is_reachable(*sources.intact);
@@ -288,7 +290,8 @@ SnapshotFetcher::Sources SnapshotFetcher::find_sources(Index min_index) {
   for (const NodeId source : sources) {
     try {
       using enum snapshot_protocol::QueryDamage::Reply;
-      const auto reply = SnapshotClient(rpc_, source, {.on_wait = [&] { check_source(source); }}).call_source(snapshot_protocol::QueryDamage{});
+      const auto reply = SnapshotClient(rpc_, source, {.on_wait = [&] { check_source(source); }})
+                             .call_source(snapshot_protocol::QueryDamage{});
       if (reply == kIntact) return {.intact = source};
       if (reply == kDamaged) damaged.push_back(source);
     } catch (const TransferError& error) {

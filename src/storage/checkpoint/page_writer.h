@@ -31,7 +31,8 @@ class PageWriter {
   static constexpr size_t kMaxBatchPageCount = 128;
   static constexpr size_t kMaxUnflushedBytes = size_t{4} << 20;
 
-  PageWriter(File& file, PaceFunction pace, size_t max_unflushed_bytes = kMaxUnflushedBytes) : file_(file), pace_(std::move(pace)), max_unflushed_bytes_(max_unflushed_bytes) {}
+  PageWriter(File& file, PaceFunction pace, size_t max_unflushed_bytes = kMaxUnflushedBytes)
+      : file_(file), pace_(std::move(pace)), max_unflushed_bytes_(max_unflushed_bytes) {}
 
   // Returns the buffer for the file's page `number`, which the caller fills before its next call. A page may
   // be added once between two calls of finish.
