@@ -84,8 +84,7 @@ class DeltaApplier {
 
     const std::unique_ptr<File> database =
         file_system_.open_file(directory_ / kDatabaseFileName, Caching::kDirect);
-    PageWriter writer(*database, skip_pacing,
-                      /*max_unflushed_bytes=*/SIZE_MAX);  // No log shares the disk yet.
+    PageWriter writer(*database, skip_pacing);
     const auto write_page = [&](PageNumber number, const AlignedPage& page) {
       const PageSpan output = writer.add_page(number);
       copy_page(page.bytes, output);

@@ -31,8 +31,7 @@ class PageWriter {
   static constexpr size_t kMaxBatchPageCount = 128;
   static constexpr size_t kMaxUnflushedBytes = size_t{4} << 20;
 
-  PageWriter(File& file, PaceFunction pace, size_t max_unflushed_bytes = kMaxUnflushedBytes)
-      : file_(file), pace_(std::move(pace)), max_unflushed_bytes_(max_unflushed_bytes) {}
+  PageWriter(File& file, PaceFunction pace) : file_(file), pace_(std::move(pace)) {}
 
   // Returns the buffer for the file's page `number`, which the caller fills before its next call. A page may
   // be added once between two calls of finish.
@@ -46,7 +45,6 @@ class PageWriter {
 
   File& file_;
   PaceFunction pace_;
-  const size_t max_unflushed_bytes_;
   AlignedBuffer buffer_{kMaxBatchPageCount * kPageBytes};
   size_t batch_bytes_ = buffer_.size();
   size_t buffered_bytes_ = 0;
