@@ -120,6 +120,7 @@ The phases `batch_load`, `replay_start`, `replay_blocked` and `wait_for_prepared
 | a follower with half of its time stolen, beside those | replay 130 and 1,000; a read took 2 to 4 ms |
 
 So at 43,000 entries a second the replay is about 70% busy, and every stall takes three times as long to drain. **The limit is the installation in log order,** and the entries that are executed there because they depend on a recent one.
+Those figures precede the removal of that spin, and the profile-guided build: see [execution-groups.md](execution-groups.md). The replay of cold data has not been timed since.
 A thread's wait for a CPU is 50 to 270 µs for each wake-up, by calculation from the tables of [time-breakdown.md](time-breakdown.md). That explains 1 ms of the 12, so the reservation of CPUs is not the main cause, as I had assumed.
 
 | change | result |

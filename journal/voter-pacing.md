@@ -25,7 +25,7 @@ An election takes about 0.6 s, in which a voter executes those 0.4 s.
 The first version paced for any voter with half of the log's present rate. Pacing lowers that rate, so ever slower voters qualified. On six machines of which three had half of their time stolen, the master paused for 44 to 67% of the time, and committed 13,000 to 18,000 entries a second.
 One of the three was needed for every commit, and did about 21,000.
 
-Now a voter must reach 80% of the rate without pacing. Every 2 s the pacing stops for 0.3 s to measure that, and a voter that fails is given up until it has caught up.
+Now a voter must reach 80% of the rate without pacing. Every 2 s the pacing stops for 0.3 s to measure that, and a voter that fails just after any pacing is given up until it has caught up. That version has run only in the simulator.
 **So the voter of the problem, at 64%, is not paced, and that site loss would again take 18 s.** `quorate status` reports that no site may be lost once a voter is 3 s behind. Pacing for it would have refused a third of the burst.
 
 ## Results
