@@ -164,7 +164,8 @@ def test_change_follows_the_earlier_statements_of_its_transaction(node, is_inter
 
 def test_rewrite_uses_the_functions_and_labels_of_its_transaction(node):
     node.query("CREATE FUNCTION convert_amount(amount INTEGER) RETURNS INTEGER RETURN amount;"
-               "CREATE TYPE size AS ENUM ('small'); ALTER TABLE items ADD size TEXT DEFAULT 'small'")
+               "CREATE TYPE size AS ENUM ('small'); ALTER TABLE items ADD size TEXT DEFAULT 'small';"
+               "ALTER TABLE items ALTER size DROP DEFAULT")
     run_in_steps(node, "CREATE OR REPLACE FUNCTION convert_amount(amount INTEGER) RETURNS INTEGER RETURN 0;"
                        "ALTER TABLE items ALTER amount TYPE INTEGER USING convert_amount(amount)")
     assert node.query("SELECT DISTINCT amount FROM items") == [(0,)]
