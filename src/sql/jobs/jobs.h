@@ -16,6 +16,9 @@ void register_job_view(TransactionContext& context);
 // not pending.
 std::optional<Job> start_job(RecordOverlay& records, int64_t job_id);
 
+// Whether an equal job has made the call since `job` was queued, so that `job` needs none.
+bool is_call_redundant(RecordOverlay& records, const Job& job);
+
 // Records a started job as failed if `job.error` is set, and otherwise as committed.
 // Replaces an error that is too large to store.
 void finish_job(RecordOverlay& records, int64_t job_id, Job& job);

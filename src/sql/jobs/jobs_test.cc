@@ -41,6 +41,42 @@ TEST_F(JobTest, StartOfAnOlderEqualJobKeepsTheUniqueKey) {
   EXPECT_EQ(run("SELECT enqueue_unique('put', 1)"), "2");
 }
 
+TEST_F(JobTest, OneCallServesTheEqualJobsOfConcurrentBlocks) {
+  run_all({"CREATE PROCEDURE note() AS $$ INSERT INTO t (author) VALUES ('job') $$"});
+  std::vector<Command> commands;
+  for (const char* job_id : {"1", "2", "3", "4"}) {
+    Block block(*this);
+    EXPECT_EQ(block.run("SELECT enqueue_unique('note')"), job_id);
+    EXPECT_EQ(block.run("SELECT enqueue_unique('note')"), job_id);
+    commands.push_back(block.get_command());
+  }
+  for (const Command& command : std::span(commands).first(3)) EXPECT_FALSE(execute(command).result.error);
+  execute_job(3);  // The first job has not made the call yet.
+  EXPECT_EQ(run("SELECT enqueue_unique('note')"), "1");
+  execute_job(1);
+  EXPECT_FALSE(execute(commands[3]).result.error);
+  execute_job(2);
+  EXPECT_EQ(read("SELECT count(*), job_state(2) FROM t"), "2|committed");
+  EXPECT_EQ(run("SELECT enqueue_unique('note')"), "4");
+  execute_job(4);  // Its block has committed after the last call.
+  EXPECT_EQ(read("SELECT count(*) FROM t"), "3");
+}
+
+TEST_F(JobTest, JobMakesItsOwnCallIfTheEqualJobHasFailed) {
+  Command command;
+  {
+    Block block(*this);
+    EXPECT_EQ(block.run("SELECT enqueue_unique('put', 1)"), "1");
+    command = block.get_command();
+  }
+  EXPECT_EQ(run("INSERT INTO t VALUES (1, '') RETURNING enqueue_unique('put', 1)"), "2");
+  EXPECT_FALSE(execute(command).result.error);
+  EXPECT_TRUE(execute_job(2).result.error);
+  run("DELETE FROM t");
+  execute_job(1);
+  EXPECT_EQ(read("SELECT count(*) FROM t"), "1");
+}
+
 TEST_F(JobTest, ScanDoesNotSeeTheJobsOfItsOwnStatement) {
   run_all(
       {"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000) SELECT enqueue('put', "
