@@ -553,6 +553,31 @@ def test_holders_get_errors_after_a_failover_and_a_waiter_gets_the_lock(three_si
         assert writer.execute("SELECT id FROM t FOR UPDATE NOWAIT").fetchall() == [(1,)]
 
 
+def test_writes_that_wait_for_a_lock_commit_once_after_a_failover(three_sites, pool):
+    def hold_row(client):
+        """Takes the lock again and again, since one holder stops a write only for a second."""
+        while not is_stopping.is_set():
+            with contextlib.suppress(psycopg.errors.SerializationFailure), client.transaction():
+                client.execute("SELECT * FROM t FOR UPDATE")
+                is_stopping.wait(0.2)
+
+    def count_increments():
+        with three_sites.get_node("c1").connect() as client:
+            increment = "UPDATE t SET id = id + 1"
+            return sum(client.execute(increment).rowcount for _ in iter(is_stopping.is_set, True))
+
+    is_stopping = threading.Event()
+    with three_sites.get_node("b1").connect() as holder:
+        tasks = [pool.submit(hold_row, holder), pool.submit(count_increments), pool.submit(count_increments)]
+        try:
+            wait_for_waiters(three_sites, 2)
+            three_sites.control("kill a1")
+        finally:
+            is_stopping.set()
+        _, *counts = [task.result() for task in tasks]
+        assert holder.execute("SELECT id FROM t FOR UPDATE NOWAIT").fetchall() == [(1 + sum(counts),)]
+
+
 @pytest.mark.parametrize("fault, repair", [("cut c all", "heal"), ("pause c1", "resume c1")])
 def test_write_of_a_holder_that_was_cut_off_fails(three_sites, pool, fault, repair):
     with three_sites.get_node("c1").connect() as holder, three_sites.get_node("a1").connect() as successor:

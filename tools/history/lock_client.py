@@ -16,6 +16,8 @@ _MAX_HOLD_TIME_S = 0.03
 # A few sections outlast an election, so that they lose their lock.
 _LONG_HOLD_TIME_S = 1.0
 _LONG_HOLD_PROBABILITY = 0.01
+# Of a write that asks for no lock. It joins the queue of its row's lock, which must go on serving the others.
+_UNLOCKED_WRITE_PROBABILITY = 0.1
 
 
 class LockClient:
@@ -42,6 +44,8 @@ class LockClient:
 
     def _run_section(self, connection: Connection, node: str) -> bool:
         """Returns whether no statement failed."""
+        if self._random.random() < _UNLOCKED_WRITE_PROBABILITY:
+            return connection.execute("UPDATE history_locks SET value = value WHERE key = 0")
         key = self._random.randrange(LOCK_KEY_COUNT)
         section = LockSection(node, key, is_shared=self._random.random() < 0.25)
         is_in_block = key == 0 or self._random.random() < 0.5
