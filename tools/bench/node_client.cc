@@ -89,7 +89,8 @@ void NodeClient::handle_event(uint32_t connection_id) {
     } else if (connection.is_set_up) {
       if (request.is_write()) --write_in_flight_count_;
       if (pipeline.get_requests_in_flight().size() + 1 == pool.options.max_depth) {
-        pool.available.push_back(&connection);
+        pool.available.insert(
+            pool.options.is_last_in_first_out ? pool.available.begin() : pool.available.end(), &connection);
       }
       handler_.handle_reply(request, reply, pipeline.get_commit_index());
     } else if (reply.is_error()) {

@@ -12,7 +12,8 @@ namespace quorate::bench {
 
 struct PoolOptions {
   size_t connection_count = 0;
-  size_t max_depth = 1;  // Requests in flight on one connection.
+  size_t max_depth = 1;               // Requests in flight on one connection.
+  bool is_last_in_first_out = false;  // Otherwise the connections take turns.
 };
 using PoolOptionsByChannel = std::array<PoolOptions, kChannelCount>;
 

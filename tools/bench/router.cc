@@ -42,7 +42,8 @@ PoolOptionsByChannel size_pools(const LoadState& state, size_t pool_count, bool 
   if (is_own_site && options.write_connection_count) {
     writes = {(*options.write_connection_count + pool_count - 1) / pool_count, options.max_write_depth};
   }
-  if (state.schema.writes_in_blocks) writes.max_depth = 1;
+  // As in most drivers' pools, a block gets the connection that was returned last.
+  if (state.schema.writes_in_blocks) writes = {writes.connection_count, 1, /*is_last_in_first_out=*/true};
   if (!takes_writes) writes = {};
   return {writes, options.low_priority_fraction > 0 ? writes : PoolOptions{},
           PoolOptions{size_read_pool(kLinearizableReadSeconds)},

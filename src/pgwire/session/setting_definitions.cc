@@ -150,8 +150,8 @@ Text apply_date_style(SettingValues& values, std::string_view text) {
     if (!item_style || (style && style != item_style)) return std::nullopt;
     style = item_style;
   }
-  const auto previous = values.texts.find("datestyle");
-  return style.value_or(previous == values.texts.end() ? kDefaultDateStyle : previous->second);
+  const auto previous = values.texts->find("datestyle");
+  return style.value_or(previous == values.texts->end() ? kDefaultDateStyle : previous->second);
 }
 
 Text apply_time_zone(SettingValues& values, std::string_view text) {
@@ -176,9 +176,9 @@ Text apply_bytea_output(SettingValues& /*values*/, std::string_view text) {
 Text apply_search_path(SettingValues& values, std::string_view text) {
   if (sql::contains_character(text, '*')) return std::nullopt;
   try {
-    const auto user = values.texts.find("session_authorization");
+    const auto user = values.texts->find("session_authorization");
     const std::vector<std::string> schemas =
-        sql::parse_search_path(text, user != values.texts.end() ? user->second : "");
+        sql::parse_search_path(text, user != values.texts->end() ? user->second : "");
     values.search_path =
         schemas == std::vector<std::string>{"public"} ? "" : sql::format_identifiers(schemas);
   } catch (const SqlException&) {

@@ -12,6 +12,7 @@ namespace quorate::pgwire {
 namespace {
 
 constexpr std::string_view kReadOnlySetting = "transaction_read_only";
+constexpr std::string_view kMinCommitIndexSetting = "quorate.min_commit_index";
 
 const SettingDefinition* find_definition(std::string_view key) {
   static const auto kDefinitionsByKey = [] {
@@ -27,16 +28,18 @@ const SettingDefinition* find_definition(std::string_view key) {
 
 std::optional<std::string> find_text(const SettingValues& values, const std::string& key) {
   if (key == kReadOnlySetting) return values.is_read_only() ? "on" : "off";
-  if (const auto entry = values.texts.find(key); entry != values.texts.end()) return entry->second;
+  if (key == kRequestIdSetting) return values.request_id;
+  if (key == kMinCommitIndexSetting) return std::to_string(values.min_commit_index.value);
+  if (const auto entry = values.texts->find(key); entry != values.texts->end()) return entry->second;
   if (const SettingDefinition* definition = find_definition(key)) return definition->default_text;
   return std::nullopt;
 }
 
 // Whether `values` has a text for a reported setting that `other` lacks.
 bool has_other_reported_text(const SettingValues& values, const SettingValues& other) {
-  return std::ranges::any_of(values.texts, [&](const auto& entry) {
-    const auto other_entry = other.texts.find(entry.first);
-    if (other_entry != other.texts.end() && other_entry->second == entry.second) return false;
+  return std::ranges::any_of(*values.texts, [&](const auto& entry) {
+    const auto other_entry = other.texts->find(entry.first);
+    if (other_entry != other.texts->end() && other_entry->second == entry.second) return false;
     const SettingDefinition* definition = find_definition(entry.first);
     return definition != nullptr && definition->is_reported;
   });
@@ -64,11 +67,17 @@ void assign_value(SettingValues& values, const std::string& key, std::string_vie
   sql::check_utf8(key);
   sql::check_utf8(text);
   size_t total_bytes = key.size() + text.size();
-  for (const auto& [other_key, other_text] : values.texts) {
+  for (const auto& [other_key, other_text] : *values.texts) {
     if (other_key != key) total_bytes += other_key.size() + other_text.size();
   }
   check_limit(total_bytes, limits::kMaxSettingsBytes, "size of settings in bytes", "kMaxSettingsBytes");
-  values.texts[key] = apply_definition(values, key, text);
+  if (key == kRequestIdSetting || key == kMinCommitIndexSetting) {
+    apply_definition(values, key, text);
+    return;
+  }
+  auto texts = std::make_shared<SettingValues::Texts>(*values.texts);
+  (*texts)[key] = apply_definition(values, key, text);
+  values.texts = std::move(texts);
 }
 
 [[noreturn]] void throw_session_request_id() {
@@ -86,7 +95,8 @@ void throw_unknown_setting(std::string_view name) {
 
 Settings::Settings(const std::string& user, const NameValuePairs& startup_values) {
   auto values = std::make_shared<SettingValues>();
-  values->texts["session_authorization"] = user;
+  values->texts =
+      std::make_shared<SettingValues::Texts>(SettingValues::Texts{{"session_authorization", user}});
   for (const auto& [name, text] : startup_values) assign_value(*values, sql::to_lower(name), text);
   if (!values->request_id.empty()) throw_session_request_id();
   defaults_ = committed_ = state_.session = state_.current = std::move(values);
@@ -108,7 +118,7 @@ NameValuePairs Settings::list_all(bool includes_custom) const {
   }
   if (!includes_custom) return settings;
   std::set<std::string> keys = custom_keys_;
-  for (const auto& [key, text] : get_values().texts) {
+  for (const auto& [key, text] : *get_values().texts) {
     if (find_definition(key) == nullptr) keys.insert(key);
   }
   for (const std::string& key : keys) settings.push_back(*find(key));
@@ -132,7 +142,6 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
       assign_value(*values, key, *value);
     } else if (key == kRequestIdSetting) {
       values->request_id.clear();
-      values->texts.erase(key);
     } else {
       assign_value(*values, key, find_text(*defaults_, key).value_or(""));
     }
@@ -174,7 +183,7 @@ void Settings::restore_state(const State& state) {
   state_ = state;
   if (request_id == get_values().request_id) return;
   auto values = std::make_shared<SettingValues>(get_values());
-  values->texts[std::string(kRequestIdSetting)] = values->request_id = request_id;
+  values->request_id = request_id;
   state_.current = std::move(values);
 }
 
@@ -202,6 +211,7 @@ void Settings::roll_back() {
 void Settings::append_changes(std::string& output) {
   if (reported_ == state_.current) return;
   const std::shared_ptr<const SettingValues> previous = std::exchange(reported_, state_.current);
+  if (previous && previous->texts == get_values().texts) return;
   if (previous && !has_other_reported_text(*previous, get_values()) &&
       !has_other_reported_text(get_values(), *previous))
     return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -35,8 +36,10 @@ struct SettingValues {
   sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;
   bool is_read_only_by_default = false;
   std::optional<bool> is_transaction_read_only;
-  // The text of each setting that has been set, by its name in lower case.
-  std::map<std::string, std::string, std::less<>> texts;
+  // The text of each setting that has been set, by its name in lower case. It lacks the two that clients set
+  // for each command, `min_commit_index` and `request_id`, so that their changes share it.
+  using Texts = std::map<std::string, std::string, std::less<>>;
+  std::shared_ptr<const Texts> texts;
 
   bool is_read_only() const { return is_transaction_read_only.value_or(is_read_only_by_default); }
 };

@@ -87,8 +87,9 @@ StatementTable::SchemaState StatementTable::get_schema_state() const {
 }
 
 StatementTable::Entry* StatementTable::find(std::string_view name) {
+  if (name.empty()) return unnamed_entry_ && !unnamed_entry_->was_skipped() ? &*unnamed_entry_ : nullptr;
   settle_removals();
-  const auto entry = entries_.find(name);
+  const auto entry = entries_.find(absl::string_view(name.data(), name.size()));
   return entry == entries_.end() || entry->second.was_skipped() ? nullptr : &entry->second;
 }
 
@@ -100,8 +101,8 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
   }
   remove(name);
   if (!name.empty()) {
-    check_limit(entries_.size() - entries_.count("") + 1, limits::kMaxPreparedStatementCount,
-                "prepared statement count", "kMaxPreparedStatementCount");
+    check_limit(entries_.size() + 1, limits::kMaxPreparedStatementCount, "prepared statement count",
+                "kMaxPreparedStatementCount");
   }
 
   Entry entry{.schema = get_schema_state(), .command_number = context_.command_count};
@@ -119,7 +120,11 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
   if (is_parse_message) append_empty_message(context_.get_output(), EmptyMessage::kParseComplete);
   entry.is_skipped = make_skip_flag();
   total_bytes_ += entry.bytes;
-  entries_.emplace(name, std::move(entry));
+  if (name.empty()) {
+    unnamed_entry_ = std::move(entry);
+  } else {
+    entries_.emplace(name, std::move(entry));
+  }
 }
 
 std::string StatementTable::format_execution(const sql::PrepareDetails& execution) {
@@ -157,7 +162,7 @@ Task<> StatementTable::wait_for_current_schema(StatementKind kind) {
                                     [](node::LocalTransaction& /*transaction*/) { return true; });
 }
 
-Task<> StatementTable::use_for_describe(std::string_view name, Callback<const StatementPointer&> use) {
+Task<> StatementTable::use_for_describe(std::string_view name, Use use) {
   const Entry& entry = get_entry(name);
   // The client will encode its values by the described types, so this node's own schema may be too old.
   if (!entry.is_used && !entry.has_final_types && needs_schema(entry.statement->parsed)) {
@@ -168,7 +173,7 @@ Task<> StatementTable::use_for_describe(std::string_view name, Callback<const St
 }
 
 Task<> StatementTable::validate_and_use(std::string_view name, std::optional<MessageReader> bind_message,
-                                        Callback<const StatementPointer&> use) {
+                                        Use use) {
   if (may_be_skipped(get_entry(name))) co_await context_.pipeline.wait_until_empty();
   Entry& entry = get_entry(name);
   const StatementPointer known = entry.statement;
@@ -197,7 +202,7 @@ Task<> StatementTable::validate_and_use(std::string_view name, std::optional<Mes
   }
   entry.is_used = true;
   entry.has_received_describe |= !bind_message;
-  use(entry.statement);
+  use(entry.statement, entry.sent_columns);
 }
 
 Task<size_t> StatementTable::count_copy_columns(PreparedStatement statement) {
@@ -211,10 +216,15 @@ Task<size_t> StatementTable::count_copy_columns(PreparedStatement statement) {
 
 bool StatementTable::remove(std::string_view name) {
   const bool exists = find(name) != nullptr;
-  const auto entry = entries_.find(name);
+  if (name.empty()) {
+    if (unnamed_entry_) total_bytes_ -= unnamed_entry_->bytes;
+    unnamed_entry_.reset();
+    return exists;
+  }
+  const auto entry = entries_.find(absl::string_view(name.data(), name.size()));
   if (entry == entries_.end()) return false;
   total_bytes_ -= entry->second.bytes;
-  if (exists && !name.empty() && transaction_.has_deferred_work())
+  if (exists && transaction_.has_deferred_work())
     removals_.push_back({entry->first, std::move(entry->second), make_skip_flag()});
   entries_.erase(entry);
   return exists;
@@ -222,8 +232,9 @@ bool StatementTable::remove(std::string_view name) {
 
 void StatementTable::remove_named() {
   settle_removals();
-  while (!entries_.empty() && !entries_.rbegin()->first.empty())
-    remove(std::string(entries_.rbegin()->first));
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : entries_) names.push_back(name);
+  for (const std::string& name : names) remove(name);
 }
 
 std::shared_ptr<bool> StatementTable::make_skip_flag() {

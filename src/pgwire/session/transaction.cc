@@ -176,6 +176,12 @@ Task<> Transaction::confirm_first_attempt(LocalRunResult& result) {
 Task<> Transaction::look_up_request_id(bool is_linearizable) {
   if (!context_.pipeline.is_empty()) co_await context_.pipeline.wait_until_empty();
   state_.has_looked_up_request_id = true;
+  if (const SettingValues& settings = context_.settings.get_values(); !is_linearizable) {
+    const Index min_commit_index = std::max(settings.min_commit_index, context_.pipeline.get_commit_index());
+    const bool may_refuse = co_await context_.client.may_refuse_request_id(
+        settings.request_id, min_commit_index, context_.resources.reader_queue.get());
+    if (!may_refuse) co_return;
+  }
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.is_linearizable &= is_linearizable;
   auto look_up =
@@ -532,6 +538,9 @@ Task<> Transaction::resolve_local_run(LocalRunResult result, TimePoint deadline)
       state_.read_page_count += read_set ? read_set->pages.size() + 4 : 0;
       if (state_.read_page_count > kMaxReadPageCount) read_set.reset();
     }
+    constexpr size_t kTypicalStatementCount = 4;
+    if (state_.executed.empty() && !result.executed_statements.empty())
+      state_.executed.reserve(kTypicalStatementCount);
     std::ranges::move(result.executed_statements, std::back_inserter(state_.executed));
     state_.execution_time += result.execution_time;
   }
