@@ -38,7 +38,7 @@ void configure_blocks(RunOptions& options) {
   // A block has a connection to itself for two round trips to the master, and more if it is retried.
   constexpr double kConnectionSeconds = 0.15;
   LoadOptions& load = options.load;
-  constexpr int kClientCpuPercent = 25;  // The generator takes about 120 us a block.
+  constexpr int kClientCpuPercent = 22;  // Of 32 CPUs: one for each generator thread, and the emulator's.
   std::optional<int>& cpu_percent = options.deployment.local.client_cpu_percent;
   cpu_percent = cpu_percent.value_or(kClientCpuPercent);
   options.schema.writes_in_blocks = true;

@@ -12,6 +12,9 @@ constexpr size_t kMaxUsefulWorkerCount = 6;  // Past this, conflicts and the seq
 constexpr size_t kMinCpuCount = 4;
 constexpr size_t kMinSharedCpuCount = 2;
 constexpr double kMaxSharedCpuLoad = 0.8;
+// Once the other threads use this share of the CPUs, and more than the workers, they need the idle time of
+// every CPU.
+constexpr double kMaxOtherThreadShare = 0.4;
 // An idle neighbor cannot be told from none, so ownership needs this much usage as its evidence.
 constexpr double kMinOwnUsage = 0.15;
 // The kernel's own threads work for the node too. Ownership starts below this share of the node's usage, and
@@ -45,6 +48,7 @@ size_t CpuPlan::update(const Usage& usage, TimePoint now) {
 size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   own_usage_ = std::lerp(own_usage_, usage.workers + usage.other_threads, kSmoothingFactor);
   other_process_usage_ = std::lerp(other_process_usage_, usage.other_processes, kSmoothingFactor);
+  other_thread_usage_ = std::lerp(other_thread_usage_, usage.other_threads, kSmoothingFactor);
   other_thread_demand_ = std::max(other_thread_demand_ * kDemandDecay, usage.other_threads);
   const double excess_usage = other_process_usage_ - own_usage_ * kMaxForeignShare;
   if (excess_usage > kMaxForeignUsage) {
@@ -60,7 +64,12 @@ size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
                                          kMinSharedCpuCount, usage.cpu_count);
   const size_t kept_count =
       usage.is_shedding_load && !may_workers_poll_ ? std::lround(usage.workers + kWorkerUsageMargin) : 0;
-  return std::min(get_worker_count(usage.cpu_count), std::max(kept_count, usage.cpu_count - shared_count));
+  const bool do_other_threads_dominate =
+      other_thread_usage_ >
+      std::max(own_usage_ / 2, kMaxOtherThreadShare * static_cast<double>(usage.cpu_count));
+  const size_t spare_count =
+      do_other_threads_dominate && !usage.is_shedding_load ? 0 : usage.cpu_count - shared_count;
+  return std::min(get_worker_count(usage.cpu_count), std::max(kept_count, spare_count));
 }
 
 }  // namespace quorate

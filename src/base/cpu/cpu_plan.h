@@ -46,6 +46,7 @@ class CpuPlan {
   double other_thread_demand_ = 0;  // The recent peak.
   double other_process_usage_ = 0;  // The recent mean. The kernel counts it in ticks, so one period is noisy.
   double own_usage_ = 0;            // Likewise.
+  double other_thread_usage_ = 0;   // Likewise.
 };
 
 // The workers that a pool should run at once: about half of the CPUs, since the other threads need the rest.

@@ -57,9 +57,16 @@ TEST_F(CpuPlanTest, ThreadsPollOnlyOnReservedCpusThatNoWorkerNeeds) {
 }
 
 TEST_F(CpuPlanTest, RefusalsTakeNoCpuFromBusyWorkers) {
-  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1.8, .other_threads = 2}), 1);
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1.8, .other_threads = 2}), 0);
   EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1.8, .other_threads = 2, .is_shedding_load = true}), 2);
   EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 0.5, .other_threads = 2, .is_shedding_load = true}), 1);
+}
+
+TEST_F(CpuPlanTest, BusyFrontEndEndsTheReservationButOneBusyPeriodDoesNot) {
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1, .other_threads = 1}), 2);
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1, .other_threads = 2}, /*period_count=*/1), 1);
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 1, .other_threads = 2}), 0);
+  EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 2, .other_threads = 1.8}), 1);
 }
 
 TEST_F(CpuPlanTest, TheKernelsWorkCountsAsDemandForSharedCpus) {
