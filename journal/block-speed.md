@@ -50,13 +50,56 @@ I expected the cold connections to be the main cost. Executing the statements wa
 I expected the skip of unchanged pages to fix stock sysbench. It skips 73% of the queries there, nearly all of them the cheap ones. A `SERIAL PRIMARY KEY` is not the rowid, so by the code each deleted and
 reinserted row moves to the table's last page, which every block then writes and most ranges read. With an `INTEGER` key the master's conflicts and its CPU time fall as above.
 
+## A second pass
+
+### Where a block's time goes
+
+A profile of three nodes at 12,000 a second, on 12 CPUs of a busy machine, beside one of `burst`:
+
+- **An entry is as cheap as the procedure's.** A follower executes a block in 13.5 µs, and the procedure in 12.1. Both use the direct path.
+- **The jobs were not.** They took 5.0 µs a block against 1.4. A block joins only a job that its snapshot shows, so each block of a user's upload queued its own until the first had committed.
+- **The kernel has 45 to 53% of the front end.** An echo server that only calls `epoll_wait`, `recv` and `send` takes 10 to 12 µs a message on that machine, and its client 22. So the twelve packets of a block cost the node 70 µs at least.
+- **The rest is flat.** No source line has over 0.6%. The samples fall on single loads, at about 0.15 µs each, and large rounds do not help: one saturated thread took 190 µs a block.
+
+### Options
+
+Six nodes on 32 cores, with link-time optimization, one run of 5 s for each variant and rate. The host stole up to 5 CPUs, so only large differences count. Latency is that of the master's site.
+Each row after the third changes only what it names from the third.
+
+| variant | 30,000 offered: p50, p99, CPUs stolen | a follower's `pgwire`: µs a block on a CPU, and waiting for one | 40,000 offered: last second's rate, CPUs stolen |
+| --- | --- | --- | --- |
+| without the changes below | 69, 140, 1.2 | 42, 20 | 30,000, 2.3 |
+| the generator reuses the last connection | 88, 194, 1.7 | 46, 18 | 28,000, 3.4 |
+| and rounds in stages (all `recv`, all sessions, all `send`), and the generator polls each 150 µs | 63, 124, 1.1 | 40, 24 | 27,000, 5.2 |
+| the front end polls each 200 µs | 58, 144, 0.7 | 38, 20 | 32,000, 1.2 |
+| **three loops for four CPUs** | 57, 114, 1.2 | 44, 37 | 34,000, 0.1 |
+| **no reserved CPU** | 48, 79, 1.0 | 43, 12 | 34,000, 0.1 |
+| **six CPUs for the clients, five for each node of the master's site** | 41, 135, 0.3 | 38, 19 | 37,000, 0.1 |
+| no partition, two loops; four loops | 71, 215, 0.1; 107, 180, 0.2 | 41, 13; 50, 36 | 23,000, 4.5; 27,000, 2.2 |
+
+The bold rows are now the default, but with seven CPUs for the clients, since the generator needs five at 40,000 a second. With two loops, a seventh of the statements overflowed to the `read` threads.
+Stages and polling gained nothing that these runs resolve, and polling would slow a few clients in a closed loop, so neither is in the product. Nor did huge pages for the program's text: 212 and 216 µs against 210 and 210.
+Reusing the last connection took a tenth off the front end in one local pair of runs, and nothing here. It stays, since drivers' pools do so.
+
+| further change | its share of a profile before; none was timed alone |
+| --- | --- |
+| `SET LOCAL quorate.request_id` looks the ID up without a snapshot or a SQLite connection. | 4% of the front end |
+| Settings share their texts across a change of the request ID or of `min_commit_index`. | 2% |
+| `Bind` finds its statement once, and the unnamed one needs no map. | 2.5% |
+| A round takes the thread's CPU usage only if a slow task would matter. | 1.6% |
+| A block's job that meets a young equal one names it, and makes no call once that has committed. | the jobs had 11% of a replay |
+
+The last could not share one ID between a node's concurrent blocks: a slow block would then get 40001 once a faster one's job had run.
+
+I expected the instruction cache and the wake-ups to explain why a statement takes ten times as long as in `session_benchmark`. Stages, polling and huge pages would each have shown that.
+
 ## What stands in the way
 
-- **Four CPUs a node.** At the limit a follower uses 3.2 to 3.4 of them and the master 3.6 to 4, so 40,000 needs under 80 µs a block. One CPU is reserved for a worker. I did not run it without that reservation or without the partition.
 - **The kernel.** A block is twelve packets. Their cost in the node and the generator is about 170 µs, or seven cores at 40,000 a second.
-- **The tail.** A block waits for a read index and a commit. Each has a p99 of 5 to 7 ms above its floor, and the goal allows 10 for both.
-- **sysbench with uniform keys.** Two round trips of 10 ms allow 64 clients 3,200 attempts a second, and a fifth of them conflict. PostgreSQL under read committed needs one round trip and validates nothing.
-  The master takes 0.9 ms an attempt and repeats most of them, until `SERIAL PRIMARY KEY` is the rowid.
+- **The tail.** A block waits for a read index and a commit. At 12,000 a second their medians are 12.0 and 12.6 ms, and the goal allows 30 for the p99 of their sum and four more requests.
+- **One round trip** needs a stale reply to the first write, or a clock. See [block-round-trips.md](block-round-trips.md#one-round-trip).
+- **sysbench with uniform keys.** Two round trips and twenty requests allow 64 clients about 2,400 attempts a second. A fifth of them conflict, also now that the key is the rowid: an attempt reads 400 rows, and about 30 others commit
+  between its snapshot and its own commit. PostgreSQL under read committed needs one round trip and validates nothing.
 - **sysbench with skewed keys.** A commit changes a row that a concurrent block has read about one time in three, and a snapshot is at least a round trip behind the master. That allows a few hundred commits a second at any speed.
   PostgreSQL's serializable level gets 91.
 

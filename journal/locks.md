@@ -108,4 +108,5 @@ The commit of a holder waits in that holder's name. My first design gave it a na
 
 PostgreSQL waits without a limit. The interface says that a transaction takes only the locks that it asks for, so this wait has the limits of an implicit lock.
 
-A master that stalled for 2 s took the silence for that of its nodes, and ended their leases. It now subtracts its own stalls.
+A master that stalled for 2 s took the silence for that of its nodes, and ended their leases. It now subtracts its own stalls. Only a unit test shows that case: with all nodes paused for 2.5 s, six times,
+eight clients drew their numbers without an error both before and after. So the 40001 that they once got on an overloaded machine was probably a change of master, which loses the locks.
