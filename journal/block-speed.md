@@ -93,6 +93,11 @@ The last could not share one ID between a node's concurrent blocks: a slow block
 
 I expected the instruction cache and the wake-ups to explain why a statement takes ten times as long as in `session_benchmark`. Stages, polling and huge pages would each have shown that.
 
+### Not measured
+
+The three bold rows have not run together, nor with the profile-guided build and the replay that does not wait for its turn. The rule that ends the reservation has only unit tests, and `block-overload` has not run since.
+`timing shapes` and `timing drivers` have not been compared with e1da65a: the machine for that run lacked the tests' Python packages.
+
 ## What stands in the way
 
 - **The kernel.** A block is twelve packets. Their cost in the node and the generator is about 170 µs, or seven cores at 40,000 a second.
@@ -113,3 +118,5 @@ SQLite ignores the default of an `INTEGER PRIMARY KEY`, so a serial key had an i
 | **[A patch](../patches/sqlite/volatile-rowid-default.patch) evaluates a default that draws from a column's sequence.** | One place. Other defaults stay ignored, so the tables of earlier releases and of imports keep their meaning. |
 
 An `int4` key of that kind has its own marker in the stored type. With that of `INTEGER PRIMARY KEY`, SQLite assigned it after `DROP DEFAULT`, where PostgreSQL gives 23502.
+
+With uniform keys, sysbench rose from 1,234 to 1,404 a second, in one pair of runs on a busy machine. That pair includes the second pass, which left TPC-B at 2,200.
