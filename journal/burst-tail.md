@@ -80,6 +80,19 @@ The kernel preempts such a thread only at its tick, so waits were 4.0 ms. Worker
 `BackgroundWork` now makes those loops sleep for 0.6 ms after each 0.25 ms, while the log is busy and the work is not behind. RocksDB's own flush, about 8 ms, and a few sorts of 5 ms remain whole.
 Two pairs of runs with two nodes on a busy machine did not resolve its gain: the p99 was 20 and 24 without it, and 23 and 21 with it.
 
+## Result
+
+Three runs of 60 s on the idle machine, with all of the above and without profile-guided optimization. That build also had a faster replay, and its verification of records waited for the end of the burst, so this is not the short slices' gain alone.
+
+| CPUs stolen | p50 and p99 in site a | in b | in c | worst second | CPU µs a command: master; followers |
+| --- | --- | --- | --- | --- | --- |
+| 0.12 | 13.6, **18.1** | 14.5, 19.3 | 46.2, 61.4 | 32 | 78; 55 to 65 |
+| 0.15 | 13.8, **18.7** | 14.6, 19.8 | 46.6, 63.8 | 69 | 81; 57 to 66 |
+| 0.06 | 13.6, **16.8** | 14.4, 18.3 | 45.9, 61.7 | 21 | 79; 56 to 65 |
+
+**The target of 17 is missed in two of three runs.** The p99 is now 3 to 5 ms over a median that is itself 3.6 over the floor, so the median is the next lever.
+Try first, in one run with little steal: polling from the third second of a load, and two reserved CPUs while the workers use less than 1.6.
+
 ## An idle node
 
 Six nodes on a machine that builds kept busy, where a wake-up costs about 95 µs. Each cell has percent of a core, and wake-ups a second.
