@@ -112,7 +112,7 @@ Quorate's rows, and `tests/differential/test_unspecified.py` shows that they rej
 
 | explanation | check |
 | --- | --- |
-| ties in a window's order | PostgreSQL gives each of Quorate's rows for some shuffle of the input. For two windows with different orders, each window's value is confirmed on its own, since PostgreSQL's second sort keeps the first one's ties. |
+| ties in a window's order | PostgreSQL gives each of Quorate's rows for some shuffle of the input. Each `row_number` also gets its own random last sort key, since PostgreSQL's sort for one window otherwise decides the ties of the next. |
 | another text of a view | PostgreSQL creates the view from Quorate's text, and prints it exactly as the original. This found a temporary schema's internal name, a lost column list and `TABLE x`. |
 | the last digit of `cbrt` | The relative difference is below 1e-15. PostgreSQL takes it from the C library. |
 | a constant that only the planner evaluates, or a TOAST table | PostgreSQL agrees once that term is replaced. |

@@ -12,6 +12,7 @@ Rows = list[tuple[bytes | None, ...]]
 SHUFFLE_COUNT = 300
 SOURCE = re.compile(r"\bfrom\s+(?:(\w+)\b(?!\s*\()|(\(select .*\))\s+(\w+)(?=\s+window\b))",
                     re.IGNORECASE | re.DOTALL)
+ROW_NUMBER = re.compile(r"row_number\(\) over \([\w ,]*order by \w+( desc)?(?=\))", re.IGNORECASE)
 VIEW_DEFINITION = re.compile(r"select pg_get_viewdef\('(\w+)'", re.IGNORECASE)
 # What docs/sql.md lists as accepted, although PostgreSQL refuses it.
 EXTENSION_ERRORS = re.compile(
@@ -34,19 +35,12 @@ def depends_on_ties(difference: Difference) -> bool:
     shuffled = SOURCE.sub(lambda match: f"FROM (SELECT * FROM {match[1] or match[2]} s ORDER BY random()) "
                                         f"{match[1] or match[3]}", statement, count=1)
     # PostgreSQL sorts for one window after the other, which happens to correlate the ties of two orders.
-    has_several_orders = len(set(re.findall(r"(?i)order by ([\w ]+)\)", statement))) > 1
+    shuffled = ROW_NUMBER.sub(lambda match: f"{match[0]}, random() + {match.start()}", shuffled)
     possible_rows: set[tuple[bytes | None, ...]] = set()
-
-    def is_possible(row: tuple[bytes | None, ...]) -> bool:
-        differences = {tuple(index for index, value in enumerate(other) if value != row[index])
-                       for other in possible_rows}
-        single_count = sum(len(indexes) == 1 for indexes in differences)
-        return () in differences or (has_several_orders and single_count > 1)
-
     for index in range(SHUFFLE_COUNT):
         rows = run_on_postgres(f"SELECT setseed({index / SHUFFLE_COUNT}); {shuffled}")
         possible_rows.update([] if isinstance(rows, str) else rows)
-        if all(map(is_possible, actual)):
+        if possible_rows.issuperset(actual):
             return True
     return False
 
