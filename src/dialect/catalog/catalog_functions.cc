@@ -412,6 +412,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"pg_size_pretty", {{kInt8}, {kNumeric}}, kText, format_size},
       {"pg_encoding_to_char", {{kInt4}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
       {"pg_is_in_recovery", {{}}, kBoolean, return_false},
+      {"pg_tablespace_location", {{kOid}}, kText, [](Context, Arguments) -> Value { return ""; }},
       {"pg_is_other_temp_schema", {{kOid}}, kBoolean, check_other_temporary_schema},
       {"pg_my_temp_schema", {{}}, kOid, get_temporary_schema_oid},
       {"pg_relation_is_publishable", {{kRegClass}}, kBoolean, return_false},
