@@ -16,6 +16,10 @@ Then 44 took over twice PostgreSQL's time. The profile had three causes: sorting
 The sorter is stable, so each group gets its rows in the order of the scan, wherever the table fills up. The direct path therefore treats the table as always full.
 The limit counts estimated bytes and not allocations, so all nodes evaluate the same rows. Aggregates with growing states are left out, since all groups' states would be live at once.
 
+`max(text)` over 20,000 groups got 54000 on a small node. The first guess was that the estimate saw only each group's first row. That was true, and growth is now
+counted, but the test still failed, also with a doubled estimate. The larger cause was the output phase: loading a group swapped the previous result's buffer into
+the table, which kept it until the end.
+
 ## Joins
 
 The planner has no statistics, and mostly scans the largest table and searches the others.
@@ -30,7 +34,9 @@ The planner has no statistics, and mostly scans the largest table and searches t
 
 Decimals of up to 18 digits are computed in 128 bits. Dates use `std::chrono`, since Abseil's normalization of days was 1.2% of all time. A thread keeps its last parsed interval and pattern.
 JSONB that is normalized already is only scanned. A `DATE` column is compared with a timestamp without converting the column, which also keeps its index.
-Fusing a tree of `NUMERIC` operations into one call was rejected: stored indexes on expressions match by their translation.
+Fusing a tree of `NUMERIC` operations into one call was rejected in general: stored indexes on expressions match by their translation. No index serves the argument of
+`sum` or `avg`, so that is now fused into a postfix formula, and no intermediate result is printed and parsed. At scale 50 the sum of products fell from 749 ms to 367,
+against PostgreSQL's 253 and 212 in the same runs.
 
 ## Results
 
@@ -55,12 +61,13 @@ A million distinct groups became slower, although PostgreSQL's time for it also 
 
 ## What remains
 
-32 of the 74 queries take over twice PostgreSQL's time.
+These are from `timing.reports --scale 50` on a busy machine, without link-time optimization, as a single run or the best of two. A ratio varies by about a third between runs.
+All 13 plain sums and groupings of `expenses` take at most 1.7 times PostgreSQL's time, and 500,000 distinct groups 0.9 to 1.2 times. These take over twice its time:
 
 | queries | ratio | cause |
 | --- | --- | --- |
-| join of lateral | a timeout at 3 s, against 4 ms | The subquery is packed for each outer row. One without grouping or a limit should be inlined as a join. |
-| local suppliers, trade between countries, waiting suppliers | 4 to 4.5 | The join order. After `ANALYZE`, the first took 59 ms and the last 129. |
-| ten joins without an index | 2.2 to 4.3 | An automatic index is a B-tree. They take 11 to 24 ms for 20,000 rows. |
-| sum of products | 3.2 | Each operation parses and prints its operands: 13% and 9% of the time. |
-| windows, `DISTINCT ON`, long `IN` lists, JSON and array tests | 2 to 3.1 | SQLite's sorter and temporary B-trees, and values that are parsed for each row. |
+| 12 of the 22 reports of `orders`, which join several tables | up to 6.6 | The join order, and a B-tree search for each row where PostgreSQL has a hash join. After `ANALYZE`, 8 remain: "waiting suppliers" falls from 6.6 to 2.0 and "market share" from 4.8 to 1.4, but "trade between countries" rises from 5.5 to 8.4. |
+| 4 of the 14 joins without an index | 2.5 to 3 | An automatic index is a B-tree. They take 11 to 19 ms. |
+| 7 to 10 of the 38 queries of `expenses`: windows, `DISTINCT ON`, long `IN` lists, JSON and array tests | 2 to 3.8 | SQLite's sorter and temporary B-trees, and values that are parsed for each row. |
+
+A `LATERAL` subquery with grouping or a limit, or whose `FROM` reads the outer row, still runs for each outer row.

@@ -165,7 +165,7 @@ const NameQualifier::DependentFunctions& NameQualifier::get_dependent_functions(
           is_text ? unquote_token(body.get_token(index)) : fold_identifier(body.get_token(index));
       const std::string schema = has_schema ? "" : choose_schema(path, name_role, name);
       if (!has_schema && schema != choose_schema(usual_path, name_role, name))
-        add_function(stored_name, has_object(name_role, schema + "." + name));
+        add_function(stored_name, has_object(name_role, fmt::format("{}.{}", schema, name)));
     }
   }
   for (bool has_added = !called_names.empty(); std::exchange(has_added, false);) {

@@ -49,8 +49,11 @@ std::string format_indexed_equality(const Expression& comparison, const QueryBlo
         find_volatility(cursor.get_text(key.range), schema) != Volatility::kNone)
       continue;
     const std::string value = rewriter.render_range(column.range);
-    return fmt::format(" AND {} = {}", rewriter.render_range(comparison.operands[index].range),
-                       is_wide ? fmt::format("quorate_numeric({}, 0)", value) : fmt::format("+({})", value));
+    const std::string key_sql = rewriter.render_range(comparison.operands[index].range);
+    if (is_computed) return fmt::format(" AND {} = +({})", key_sql, value);
+    // The column may be a subquery's, which lacks the collation.
+    return fmt::format(" AND ({} COLLATE quorate_numeric = quorate_numeric({}, 0)) COLLATE BINARY", key_sql,
+                       value);
   }
   return "";
 }
