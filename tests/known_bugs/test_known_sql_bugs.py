@@ -32,3 +32,8 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
+
+
+def test_lateral_subquery_begins_a_right_join(connection):
+    assert connection.execute("""SELECT x.n FROM (VALUES (1)) a (n), LATERAL (SELECT a.n) x
+                                 RIGHT JOIN (VALUES (1)) b (n) ON b.n = x.n""").fetchall() == [(1,)]
