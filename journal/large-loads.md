@@ -59,4 +59,3 @@ Of 70 variants of a CSV file, as spreadsheets and people write them, none was mi
 - Deferred constraints are checked at each step, and not at `COMMIT`.
 - A commit that waits for a load keeps its row locks. If the load's block then needs one of them, only a timeout ends the wait.
 - No load above 2.2 GB has run, and none beside the burst.
-- Schema changes. An index build is a load into one fork that starts empty, with the table as its source.

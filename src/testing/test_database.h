@@ -12,7 +12,7 @@
 
 namespace quorate::sql {
 
-class TestEnvironment final : public Environment {
+class TestEnvironment : public Environment {
  public:
   int64_t get_time_us() override {
     calls.emplace_back("time");

@@ -244,3 +244,62 @@ def test_build_goes_on_after_a_failover(cluster, node):
         if count_builds(cluster) >= earlier_count + 2:
             return
     pytest.fail("every build has ended before its master")
+
+
+@pytest.mark.parametrize("is_interactive", [False, True])
+@pytest.mark.parametrize("column, value", [
+    ("extra INTEGER", "NULL"), ("extra TEXT DEFAULT 'it''s'", "'it''s'")])
+def test_index_of_a_column_of_the_same_transaction_takes_steps(cluster, node, column, value, is_interactive):
+    statements = [f"ALTER TABLE items ADD COLUMN {column}",
+                  "CREATE INDEX by_extra ON items (extra DESC, note)",
+                  "ALTER TABLE items ADD CONSTRAINT one_code UNIQUE (code, extra)",
+                  "UPDATE items SET extra = '5' WHERE id = 5"]
+    with node.connect(autocommit=not is_interactive, options=IN_STEPS) as connection:
+        for statement in statements if is_interactive else [";".join(statements)]:
+            connection.execute(statement)
+    assert count_builds(cluster) == 2
+    assert cluster.query_replicas(
+        f"SELECT count(*) FROM items INDEXED BY by_extra WHERE extra IS NOT DISTINCT FROM {value}"
+    ) == [(ROW_COUNT - 1,)]
+
+
+def test_constraint_takes_over_an_index(cluster, node):
+    node.query("CREATE UNIQUE INDEX by_code ON items (code); CREATE UNIQUE INDEX by_note ON items (note);"
+               "CREATE UNIQUE INDEX partial ON items (id) WHERE code > 0; CREATE INDEX plain ON items (id)")
+    refusals = {"partial": "42809", "plain": "42809", "missing": "42704", "items_pkey": "55000"}
+    for index, sqlstate in refusals.items():
+        with expect_sqlstate(sqlstate):
+            node.query(f"ALTER TABLE items ADD UNIQUE USING INDEX {index}")
+    run_in_steps(node, "ALTER TABLE items ADD CONSTRAINT one_code UNIQUE USING INDEX by_code,"
+                       "ADD UNIQUE USING INDEX by_note DEFERRABLE")
+    assert count_builds(cluster) == 0
+    assert list_indexes(node) == ["by_note", "one_code", "partial", "plain"]
+    assert node.query("SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint "
+                      "WHERE contype = 'u' ORDER BY 1") == [
+        ("by_note", "UNIQUE (note) DEFERRABLE"), ("one_code", "UNIQUE (code)")]
+    for values in ("(0, 7919, '')", "(0, 0, 'n1')"):
+        with expect_sqlstate("23505"):
+            node.query(f"INSERT INTO items VALUES {values}")
+    node.query("ALTER TABLE items DROP CONSTRAINT by_note")  # The SQLite of check_files cannot parse it.
+
+
+def test_backup_and_verification_ignore_an_unfinished_index(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    node = deployment.nodes[0]
+    node.query("CREATE TABLE items (id BIGINT PRIMARY KEY, note TEXT);"
+               f"INSERT INTO items SELECT g, 'n' || g FROM generate_series(1, {10 * ROW_COUNT}) g")
+    with node.connect(options=IN_STEPS) as connection, ThreadPoolExecutor() as executor:
+        build = executor.submit(connection.execute, f"CREATE UNIQUE INDEX slow ON items ({SLOW_KEY})")
+        wait_until(lambda: list_changes(node), "the build has begun")
+        node.query("DELETE FROM items WHERE id = 1; INSERT INTO items VALUES (0, 'new')")
+        deployment.run_command("verify")
+        deployment.run_command("backup", "--output", tmp_path / "backup")
+        connection.cancel()
+        with expect_sqlstate("57014"):
+            build.result()
+    restored = deploy("a1").start_from_backup(tmp_path / "backup")
+    assert restored.query("SELECT count(*), min(id) FROM items") == [(10 * ROW_COUNT, 0)]
+    assert list_indexes(restored) == []
+    # No session renews the change there. An equal statement would continue it.
+    wait_until(lambda: list_changes(restored) == [], "the master has undone the build")

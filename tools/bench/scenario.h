@@ -20,6 +20,7 @@ std::vector<Scenario> get_speed_scenarios();
 std::vector<Scenario> get_fault_scenarios();
 std::vector<Scenario> get_overload_scenarios();
 std::vector<Scenario> get_job_scenarios();
+std::vector<Scenario> get_schema_scenarios();
 Scenario get_repair_scenario();
 
 // Whether `node` follows the master, and is less than a quarter of a second of load behind it.

@@ -16,6 +16,7 @@ namespace quorate::bench {
 // The type byte of each server message that the clients act on.
 enum class ReplyType : char {
   kAuthentication = 'R',
+  kCopyData = 'd',
   kCopyIn = 'G',
   kDataRow = 'D',
   kError = 'E',

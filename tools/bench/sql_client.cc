@@ -34,7 +34,7 @@ SqlResult SqlClient::execute(const std::string& statement, std::string_view copy
 }
 
 SqlResult SqlClient::execute_once(const std::string& statement, std::string_view copy_data,
-                                  TimePoint deadline) {
+                                  TimePoint deadline, const LineHandler& on_line) {
   if (!connection_) connection_ = open_connection(topology_, nodes_[node_index_]);
   std::string& output = connection_->get_output();
   pgwire::MessageWriter(output, 'Q').add_string(statement).finish();
@@ -44,6 +44,7 @@ SqlResult SqlClient::execute_once(const std::string& statement, std::string_view
     if (message.type == ReplyType::kReadyForQuery) break;
     if (message.type == ReplyType::kDataRow) result.add_row(message.body);
     if (message.type == ReplyType::kError) result.set_error(message.body);
+    if (message.type == ReplyType::kCopyData) on_line(message.body);
     if (message.type == ReplyType::kCopyIn) {
       pgwire::MessageWriter(output, 'd').add_bytes(copy_data).finish();
       pgwire::MessageWriter(output, 'c').finish();

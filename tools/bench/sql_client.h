@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -24,9 +25,16 @@ class SqlClient {
   // Retries transient failures until the timeout, so `statement` must be safe to repeat. `copy_data` is
   // the input of a COPY. Throws SqlError.
   SqlResult execute(const std::string& statement, std::string_view copy_data = {});
+  // Passes each line of a COPY TO in `statements` to `on_line`, and returns the rows of the others. It
+  // retries nothing.
+  using LineHandler = std::function<void(std::string_view)>;
+  SqlResult execute_copy_out(const std::string& statements, const LineHandler& on_line) {
+    return execute_once(statements, {}, Clock::now() + timeout_, on_line);
+  }
 
  private:
-  SqlResult execute_once(const std::string& statement, std::string_view copy_data, TimePoint deadline);
+  SqlResult execute_once(const std::string& statement, std::string_view copy_data, TimePoint deadline,
+                         const LineHandler& on_line = nullptr);
 
   const Topology& topology_;
   std::vector<NodeConfig> nodes_;

@@ -18,9 +18,13 @@ class ChangeDriver {
   virtual const SteppedChange& get_change() const = 0;
 
   // Calls `read` on a new committed snapshot, which has the change and all steps up to the last
-  // wait_for_steps. Keep it under about 100 ms. After a transient error it is called again, so it must leave
+  // wait_for_steps. After a transient error it is called again, so it must leave
   // no partial effect.
   virtual void read_snapshot(absl::FunctionRef<void(TransactionContext&, const SteppedChange&)> read) = 0;
+
+  // How long one `read` should take. A shorter scan would keep restarting the read-ahead, and fill the cache
+  // with the table's pages.
+  virtual Duration get_snapshot_duration() const { return std::chrono::milliseconds(500); }
 
   // Logs a call of ChangeHandler::apply_step. Steps apply in order and exactly once, and several are in
   // flight. It paces them, so that other commands stay fast. `unit_count` measures the step's work, in rows.

@@ -22,7 +22,7 @@ bool has_more_pages(TransactionContext& context, const std::string& name, int64_
 // stepped changes are undone.
 void detach_large_trees(TransactionContext& context, const std::string& name);
 
-// Drops an index of a stepped change, if it exists. No load can have forked it, so no lock concerns it.
+// Drops an index with an internal name, if it exists, whatever the locks of loads. None may have forked it.
 void drop_hidden_index(TransactionContext& context, const std::string& name);
 
 // Hands over a b-tree that no row of sqlite_schema names.

@@ -20,9 +20,7 @@ namespace {
 using direct::BtreeCursor, direct::Bytes, direct::Fallback, direct::KeyOrder, direct::kRecordSlackBytes;
 
 constexpr size_t kMaxSortBytes = 128 * kMiB;
-// Of one snapshot.
-constexpr size_t kMaxScannedBytes = kMiB;
-constexpr Duration kMaxScanDuration = std::chrono::milliseconds(50);
+constexpr uint64_t kBatchRowCount = 64;
 constexpr size_t kMaxStepBytes = 192 * kKiB;
 constexpr size_t kMaxViewCount = 64;
 
@@ -107,61 +105,63 @@ bool is_static_collation(const FieldOrder& field) {
          });
 }
 
-// The entries of some rows.
-struct ScannedRange {
-  std::string records;
-  uint64_t row_count = 0;
-  Row last_key;  // Empty at the end of the table.
-};
+// Adds the entries above `last_record` to a sorter, from one snapshot after another.
+class TableScanner {
+ public:
+  TableScanner(const KeyOrder& order, std::string last_record, EntrySorter& sorter)
+      : order_(order), last_record_(std::move(last_record)), sorter_(sorter) {
+    const size_t size = last_record_.size();
+    last_record_.resize(size + kRecordSlackBytes);
+    if (size != 0) direct::unpack_record(view_bytes(last_record_).first(size), last_entry_);
+  }
 
-ScannedRange scan_range(Connection& connection, const SteppedChange& change, const Row& previous_key) {
-  const EntryScan scan(connection, get_built_index_name(change));
-  sqlite3_stmt* const statement = scan.get_statement();
-  if (!previous_key.empty()) bind_values(statement, previous_key);
-  ScannedRange range;
-  const TimePoint deadline = Clock::now() + kMaxScanDuration;
-  while (connection.step_statement(statement)) {
-    const Datum record = view_value(sqlite3_column_value(statement, 0));
-    if (record.has_bytes()) {
+  bool is_finished() const { return is_finished_; }
+  uint64_t get_row_count() const { return row_count_; }
+  uint64_t get_entry_count() const { return entry_count_; }
+
+  // After an error of the snapshot, the next call goes on behind the last batch.
+  void scan_rows(Connection& connection, const SteppedChange& change, Duration duration) {
+    const EntryScan scan(connection, get_built_index_name(change));
+    sqlite3_stmt* const statement = scan.get_statement();
+    const Row first_key = row_key_;  // SQLite does not copy it.
+    if (!first_key.empty()) bind_values(statement, first_key);
+    const TimePoint deadline = Clock::now() + duration;
+    do scan_batch(connection, change, statement);
+    while (!is_finished_ && Clock::now() < deadline);
+  }
+
+ private:
+  void scan_batch(Connection& connection, const SteppedChange& change, sqlite3_stmt* statement) {
+    std::string records;
+    uint64_t row_count = 0;
+    for (; row_count < kBatchRowCount && !(is_finished_ = !connection.step_statement(statement));
+         ++row_count) {
+      const Datum record = view_value(sqlite3_column_value(statement, 0));
+      if (!record.has_bytes()) continue;  // A partial index lacks the row.
       if (record.size > direct::kMaxValueBytes) throw_unbuildable(change, "an entry is too long");
-      append_record(range.records, direct::get_record_bytes(record));
+      append_record(records, direct::get_record_bytes(record));
     }
-    if ((++range.row_count % 64 != 0 || Clock::now() < deadline) && range.records.size() < kMaxScannedBytes)
-      continue;
-    for (int index = 1; index < sqlite3_column_count(statement); ++index)
-      range.last_key.push_back(copy_value(sqlite3_column_value(statement, index)));
-    break;
+    Row row_key;
+    for (int index = 1; index < sqlite3_data_count(statement); ++index)
+      row_key.push_back(copy_value(sqlite3_column_value(statement, index)));
+    visit_records(std::move(records), [&](Bytes record) {
+      if (!last_entry_.empty() && direct::compare_record(record, last_entry_, order_) <= 0) return;
+      sorter_.add_record(record);
+      ++entry_count_;
+    });
+    row_key_ = std::move(row_key);
+    row_count_ += row_count;
   }
-  return range;
-}
 
-// Adds the entries above `last_record` to `sorter`. Returns their number.
-uint64_t scan_table(ChangeDriver& driver, const KeyOrder& order, std::string last_record,
-                    uint64_t estimated_row_count, EntrySorter& sorter) {
-  std::vector<Datum> last_key;
-  if (const size_t size = last_record.size(); size != 0) {
-    last_record.resize(size + kRecordSlackBytes);
-    direct::unpack_record(view_bytes(last_record).first(size), last_key);
-  }
-  uint64_t row_count = 0;
-  uint64_t entry_count = 0;
-  ScannedRange range;
-  do {
-    driver.report_progress(
-        {"building index: scanning table", row_count, std::max(row_count, estimated_row_count)});
-    const Row previous_key = std::move(range.last_key);
-    driver.read_snapshot([&](TransactionContext& context, const SteppedChange& change) {
-      range = scan_range(context.connection, change, previous_key);
-    });
-    row_count += range.row_count;
-    visit_records(std::move(range.records), [&](Bytes record) {
-      if (!last_key.empty() && direct::compare_record(record, last_key, order) <= 0) return;
-      sorter.add_record(record);
-      ++entry_count;
-    });
-  } while (!range.last_key.empty());
-  return entry_count;
-}
+  const KeyOrder& order_;
+  std::string last_record_;
+  std::vector<Datum> last_entry_;  // Its fields.
+  EntrySorter& sorter_;
+  Row row_key_;  // Of the last row that has been scanned.
+  uint64_t row_count_ = 0;
+  uint64_t entry_count_ = 0;
+  bool is_finished_ = false;
+};
 
 void submit_entries(ChangeDriver& driver, EntrySorter& sorter, ChangeProgress progress) {
   for (Bytes record = sorter.read_record(); !record.empty();) {
@@ -270,9 +270,17 @@ class IndexBuildHandler final : public ChangeHandler {
     EntrySorter sorter(order, std::min(get_memory_shares().limit_bytes / 64, kMaxSortBytes),
                        [&driver] { driver.check_interrupt(); });
     try {
-      const uint64_t entry_count = scan_table(driver, order, last_record, estimated_row_count, sorter);
-      submit_entries(driver, sorter,
-                     {"building index: loading tuples in tree", done_count, done_count + entry_count});
+      TableScanner scanner(order, last_record, sorter);
+      while (!scanner.is_finished()) {
+        driver.report_progress({"building index: scanning table", scanner.get_row_count(),
+                                std::max(scanner.get_row_count(), estimated_row_count)});
+        driver.read_snapshot([&](TransactionContext& context, const SteppedChange& change) {
+          scanner.scan_rows(context.connection, change, driver.get_snapshot_duration());
+        });
+      }
+      submit_entries(
+          driver, sorter,
+          {"building index: loading tuples in tree", done_count, done_count + scanner.get_entry_count()});
     } catch (const Fallback& fallback) {
       throw_unbuildable(driver.get_change(), fallback.reason);
     }

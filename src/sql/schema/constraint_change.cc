@@ -36,7 +36,8 @@ IndexNames list_constraint_indexes(Connection& connection, const std::string& ta
   return names;
 }
 
-// Call inside edit_schema. `sql` is NULL for the index of a constraint.
+}  // namespace
+
 void rename_index(Connection& connection, const std::string& old_name, const std::string& new_name,
                   const Value& sql) {
   connection.run_query("UPDATE sqlite_schema SET name = ?2, sql = ?3 WHERE type = 'index' AND name = ?1",
@@ -45,9 +46,7 @@ void rename_index(Connection& connection, const std::string& old_name, const std
     connection.run_query("UPDATE sqlite_stat1 SET idx = ?2 WHERE idx = ?1", {old_name, new_name});
 }
 
-}  // namespace
-
-void replace_constraints(TransactionContext& context, const std::string& table, const std::string& sql) {
+bool replace_constraints(TransactionContext& context, const std::string& table, const std::string& sql) {
   Connection& connection = context.connection;
   context.has_change_count = false;  // The updates of sqlite_schema replace SQLite's count.
   IndexNames temporary_names;
@@ -82,7 +81,9 @@ void replace_constraints(TransactionContext& context, const std::string& table, 
     for (const auto& [columns, name] : new_names)
       rename_index(connection, temporary_names.at(columns), name, Value());
   });
-  for (const std::string& name : empty_index_names) fill_index(context, name);
+  bool are_all_unique = !empty_index_names.empty();
+  for (const std::string& name : empty_index_names) are_all_unique &= fill_index(context, name);
+  return are_all_unique;
 }
 
 void append_constraints(TransactionContext& context, const std::string& table, std::string_view constraints) {

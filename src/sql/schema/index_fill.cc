@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/long_changes/change_claims.h"
@@ -39,27 +40,101 @@ std::optional<StoredConstraint> find_index_constraint(TransactionContext& contex
   return std::nullopt;
 }
 
-// Returns nullopt if no CREATE INDEX gives an index with the same entries.
-std::optional<ChangeRequest> make_constraint_request(TransactionContext& context, const std::string& table,
-                                                     const std::string& index) {
-  const std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
-  if (!key) return std::nullopt;
-  // The index of a constraint has the fields of a descending primary key in ascending order.
-  if (std::ranges::any_of(describe_fields(context.connection, table),
-                          [](const Row& field) { return field[1] != Value(int64_t{0}); }))
-    return std::nullopt;
+// The part of CREATE INDEX from the key on that gives the entries of the automatic `index` of `key`.
+std::string format_constraint_body(Connection& connection, const std::string& index,
+                                   const StoredConstraint& key) {
   std::vector<std::string> fields;
-  for (const Row& field : describe_fields(context.connection, index)) {
+  for (const Row& field : describe_fields(connection, index)) {
     if (field[3] == Value(int64_t{0})) break;
     const bool is_descending = field[1] != Value(int64_t{0});
     fields.push_back(fmt::format("{} COLLATE {}{}", quote_identifier(get_text(field[0])),
                                  quote_identifier(get_text(field[2])), is_descending ? " DESC" : ""));
     // See patches/sqlite/unique-key-options.patch.
-    if (fields.size() == 1 && key->has_equal_nulls)
+    if (fields.size() == 1 && key.has_equal_nulls)
       fields[0] += is_descending ? " NULLS LAST" : " NULLS FIRST";
   }
-  return make_index_request(table, split_stored_name(context.schema, table).get_sibling_name(key->name),
-                            /*is_unique=*/true, fmt::format("({})", fmt::join(fields, ", ")));
+  return fmt::format("({})", fmt::join(fields, ", "));
+}
+
+// A build runs on the committed table, which lacks the columns that the transaction has added. So if such a
+// column is a key of `index`, and has one value in all rows, this replaces it in `body` by that value.
+std::string replace_added_columns(TransactionContext& context, const std::string& table,
+                                  const std::string& index, std::string_view body) {
+  const std::set<int64_t> uniform_oids = context.rows.get_uniform_column_oids();
+  if (uniform_oids.empty()) return std::string(body);
+  const CatalogEntry relation = get_relation_entry(context, table, {kTable});
+  std::vector<TextEdit> edits;
+  TokenCursor cursor(body);
+  for (const Row& field : describe_fields(context.connection, index)) {
+    if (!cursor.accept_any({"(", ","})) break;
+    const uint32_t begin = skip_terms_until(cursor, {",", ")"}).begin;
+    const std::string column = get_text(field[0]);
+    if (column.empty() || !cursor.get_token(begin).is_identifier() ||
+        !uniform_oids.contains(get_column_entry(context, relation, column).oid))
+      continue;
+    // The query must not use `index`, which is still empty.
+    const std::string source =
+        run_pragma(context.connection, "index_info", table).empty()
+            ? "NOT INDEXED"
+            : "INDEXED BY " +
+                  quote_identifier(get_text(
+                      context.connection
+                          .run_query("SELECT name FROM pragma_index_list(?1) WHERE origin = 'pk'", {table})
+                          .at(0)[0]));
+    for (const Row& value : context.connection.run_query(fmt::format("SELECT quote({}) FROM {} {} LIMIT 1",
+                                                                     quote_identifier(column),
+                                                                     quote_identifier(table), source))) {
+      edits.push_back({{begin, begin + 1},
+                       fmt::format("ifnull({}, NULL) COLLATE {}", get_text(value[0]),
+                                   quote_identifier(get_text(field[2])))});
+    }
+  }
+  return apply_text_edits(cursor, edits);
+}
+
+// Returns nullopt if no build in steps gives the entries of `index`.
+std::optional<ChangeRequest> make_request(TransactionContext& context, const std::string& index) {
+  Connection& connection = context.connection;
+  const Row row =
+      connection
+          .run_query("SELECT tbl_name, sql FROM sqlite_schema WHERE type = 'index' AND name = ?1", {index})
+          .at(0);
+  const std::string table = get_text(row[0]);
+  const std::string sql = get_text(row[1]);
+  if (table.starts_with(kInternalPrefix) || !find_change_options(context.settings)) return std::nullopt;
+  if (!sql.empty()) {
+    return make_index_request(table, index, sql.starts_with("CREATE UNIQUE"),
+                              replace_added_columns(context, table, index, get_index_body(sql)));
+  }
+  const std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
+  // The index of a constraint has the fields of a descending primary key in ascending order.
+  if (!key || std::ranges::any_of(describe_fields(connection, table),
+                                  [](const Row& field) { return field[1] != Value(int64_t{0}); }))
+    return std::nullopt;
+  return make_index_request(
+      table, split_stored_name(context.schema, table).get_sibling_name(key->name),
+      /*is_unique=*/true,
+      replace_added_columns(context, table, index, format_constraint_body(connection, index, *key)));
+}
+
+// Gives each of two indexes with the same keys the entries of the other, unless their orders differ.
+bool try_exchange_entries(TransactionContext& context, const std::string& left, const std::string& right) {
+  Connection& connection = context.connection;
+  const auto has_same_order = [](const Row& first, const Row& second) {
+    return std::equal(first.begin() + 1, first.end(), second.begin() + 1);
+  };
+  if (!std::ranges::equal(describe_fields(connection, left), describe_fields(connection, right),
+                          has_same_order))
+    return false;
+  const int64_t left_root = connection.find_root_page(left);
+  const int64_t right_root = connection.find_root_page(right);
+  edit_schema(context, [&] {
+    connection.run_query(
+        "UPDATE sqlite_schema SET rootpage = iif(name = ?1, ?4, ?3) WHERE type = 'index' AND name IN (?1, "
+        "?2)",
+        {left, right, left_root, right_root});
+  });
+  return true;
 }
 
 // The indexes for whose row of sqlite_schema `condition` holds. It leaves out the hidden ones, and the
@@ -138,40 +213,18 @@ void run_without_index_fill(Connection& connection, absl::FunctionRef<void()> ac
   action();
 }
 
-void fill_index(TransactionContext& context, const std::string& name) {
+bool fill_index(TransactionContext& context, const std::string& name) {
   Connection& connection = context.connection;
-  const Row row =
-      connection
-          .run_query("SELECT tbl_name, sql FROM sqlite_schema WHERE type = 'index' AND name = ?1", {name})
-          .at(0);
-  const std::string table = get_text(row[0]);
-  const std::string sql = get_text(row[1]);
-  std::optional<ChangeRequest> request;
-  if (!table.starts_with(kInternalPrefix)) {
-    request = sql.empty()
-                  ? make_constraint_request(context, table, name)
-                  : make_index_request(table, name, sql.starts_with("CREATE UNIQUE"), get_index_body(sql));
-  }
+  if (connection.find_root_page(kOfferedIndex) != 0 && try_exchange_entries(context, name, kOfferedIndex))
+    return true;
+  const std::optional<ChangeRequest> request = make_request(context, name);
   if (const std::optional<SteppedChange> change = request ? claim_change(context, *request) : std::nullopt) {
     const bool has_entries = try_exchange_entries(context, name, get_built_index_name(*change));
     get_index_build_handler().undo_change(context, *change);
-    if (has_entries) return;
+    if (has_entries) return true;
   }
   connection.run_query("REINDEX main." + quote_identifier(name));
-}
-
-bool try_exchange_entries(TransactionContext& context, const std::string& left, const std::string& right) {
-  Connection& connection = context.connection;
-  if (describe_fields(connection, left) != describe_fields(connection, right)) return false;
-  const int64_t left_root = connection.find_root_page(left);
-  const int64_t right_root = connection.find_root_page(right);
-  edit_schema(context, [&] {
-    connection.run_query(
-        "UPDATE sqlite_schema SET rootpage = iif(name = ?1, ?4, ?3) WHERE type = 'index' AND name IN (?1, "
-        "?2)",
-        {left, right, left_root, right_root});
-  });
-  return true;
+  return false;
 }
 
 void run_reindex(TransactionContext& context, TokenCursor& cursor) {

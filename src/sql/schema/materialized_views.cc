@@ -39,8 +39,8 @@ uint64_t replace_rows(TransactionContext& context, CatalogEntry table, bool has_
   table.properties.erase(property::kUnpopulated);
   if (!has_data) table.properties[property::kUnpopulated];
   context.schema.get_store().update_entry(table);
-  run_unchecked_write(context, "DELETE FROM " + quote_identifier(table.name));
-  run_unchecked_write(context, insertion);
+  run_unchecked_write(context, table.name, "DELETE FROM " + quote_identifier(table.name));
+  run_unchecked_write(context, table.name, insertion);
   return sqlite3_changes64(context.connection.get_handle());
 }
 

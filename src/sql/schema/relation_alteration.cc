@@ -8,6 +8,7 @@
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
+#include "sql/schema/index_constraint.h"
 #include "sql/schema/materialized_views.h"
 #include "sql/schema/persistence.h"
 #include "sql/schema/sequence_definition.h"
@@ -140,6 +141,7 @@ void run_add_action(TransactionContext& context, const CatalogEntry& table, Toke
     const bool is_valid =
         !(cursor.get_token(range.end - 2).is("NOT") && cursor.get_token(range.end - 1).is("VALID"));
     if (!is_valid) range.end -= 2;
+    if (is_valid && try_add_constraint_using_index(context, table, cursor.get_text(range))) return;
     return add_constraint(context, table.name, cursor.get_text(range), is_valid);
   }
   cursor.accept_token("COLUMN");

@@ -117,9 +117,9 @@ void add_constraint(TransactionContext& context, const std::string& table_name, 
   check_keys_differ(table);
   check_table_compiles(context, table, constraint);
   const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table.name).foreign_keys;
-  write_stored_table(context, table);
+  const bool is_known_unique = write_stored_table(context, table);
   if (constraint.kind == ConstraintKind::kForeignKey) check_foreign_keys(context, table.name, earlier_keys);
-  if (is_valid) validate_constraint(context, table.name, constraint);
+  if (is_valid && !is_known_unique) validate_constraint(context, table.name, constraint);
 
   CatalogEntry entry =
       get_constraint_entry(context, context.schema.get_store().synchronize_relation(table.name), constraint);

@@ -98,15 +98,17 @@ void release_rowid_alias(StoredTable& table) {
       fmt::format("PRIMARY KEY ({})", quote_identifier(column->name));
 }
 
-void write_stored_table(TransactionContext& context, const StoredTable& table) {
+bool write_stored_table(TransactionContext& context, const StoredTable& table) {
   const SchemaObject object = load_table_object(context, table.name);
   if (describe_row_key(parse_stored_table(object.sql)) != describe_row_key(table)) {
     TableRewrite rewrite(context);
     rewrite.replace_definition(table);
-    return rewrite.finish();
+    rewrite.finish();
+    return false;
   }
-  replace_constraints(context, object.name, format_stored_table(table));
+  const bool are_keys_unique = replace_constraints(context, object.name, format_stored_table(table));
   context.rows.clear_layouts();
+  return are_keys_unique;
 }
 
 void drop_hidden_table(TransactionContext& context, const std::string& name) {

@@ -24,8 +24,8 @@ StoredColumn* find_rowid_alias(StoredTable& table);
 void release_rowid_alias(StoredTable& table);
 
 // Stores `table`, whose columns are the present ones. It changes no row unless the rows' key changes, and
-// builds the indexes of new keys. It checks no other constraint.
-void write_stored_table(TransactionContext& context, const StoredTable& table);
+// builds the indexes of new keys. It checks no other constraint. Returns as replace_constraints does.
+bool write_stored_table(TransactionContext& context, const StoredTable& table);
 
 // Drops one of Quorate's own tables, in constant time.
 void drop_hidden_table(TransactionContext& context, const std::string& name);

@@ -1,0 +1,45 @@
+# Schema changes in steps
+
+`CREATE INDEX` was one command. It failed with 54000 once the index passed an eighth of memory, and below that it stopped the table's writers for its whole length.
+
+## Where the statement commits
+
+| option | verdict |
+| --- | --- |
+| The statement commits a marker, and the last step publishes the index, as `CONCURRENTLY` does in PostgreSQL | It cannot be part of a block, and migration tools wrap their statements in one. A request ID, a second action and a failure each need their own rules. |
+| **The work is done ahead, hidden, and the unchanged statement takes it over** | Chosen. Blocks, savepoints, `DO`, several actions and request IDs needed no code in the executor. |
+
+The statement runs until it reaches the expensive part (`claim_change`), so every check that needs no row comes first. It is then stopped with an error that describes the change. The session begins the change, waits, and
+runs the transaction again. A failure is handed to the second run, which throws it as its own error, so a request ID records it.
+
+- Only the master and the client's node look at the table's size. A follower claims a ready change or does the work, so the estimate need not be equal between layouts.
+- A change's ID is a hash of its request. So a client whose node was in the lost site continues the build by sending the statement again.
+- A change is leased like a load. A block may keep a ready one for as long as it likes.
+- Other DDL never waits for a build, which could deadlock two blocks. Each change stores a description of what it relies on, and is undone if that differs after any statement.
+- A driver first logs a random ID, and its steps carry that ID and a number. With numbers alone, a late step of the old master could take the place of the new master's, whose entries would be lost.
+
+The price is that the change sees only the committed schema. The common exception is handled: a column that the transaction has added is replaced by its constant in the hidden index, which gives the same entries.
+
+## Index builds
+
+| option | verdict |
+| --- | --- |
+| Steps that scan a range of the table and insert its entries | 4.7 µs and two page accesses an entry, at random. |
+| Each node builds alone, and an entry switches | Six scans, and different pages. |
+| A fork, as for a large `COPY` | The table's writers would wait. |
+| **The master sorts, and logs the entries; writers keep tombstones** | Chosen. |
+
+Both hidden trees are ordinary indexes in `sqlite_schema`, and the patch changes only the bytecode that SQLite generates for them. So the direct path maintains them without knowing it, and prefetches their pages.
+
+- The scan is SQLite's own code for an index key, so an entry equals a writer's for any expression, collation or missing column.
+- A hidden unique index is checked last, and always aborts. Checked first, it would refuse `INSERT … ON CONFLICT DO NOTHING` of an existing row; obeying the clause, it would drop rows for an index that may be cancelled.
+- The sorter compares 16 bytes of an order-preserving encoding, and whole records only on a tie. Its files have checksums, since a wrong entry would reach every node with matching digests.
+- A step uses the direct path's cursor, and finds the next gap with two comparisons.
+- The first scans took 50 ms or 1 MiB of entries from each snapshot. That restarts the read-ahead, and a scan bypasses the cache only after 4 MiB. They now take 500 ms.
+
+## Tests
+
+`IndexBuildTest` runs the real handler with a simulated driver: seeded writes on both execution paths between any two of its calls, repeated and early steps, and failovers. It compares every field with SQLite's own `REINDEX`.
+
+Its first seed found a defect that the cluster tests had missed. A writer's deletion first searches for the entry, and SQLite lets an insertion reuse its cursor's last search. So `INSERT OR REPLACE` of a row
+that was not yet in the index put the new entry at the old one's position. An insertion into a hidden index now always searches.
