@@ -13,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDescriptionFileName = "description";
-constexpr uint64_t kPagesPerRead = 256;
+constexpr uint64_t kPagesPerRead = 2048;
 
 template <typename Contents>
 Contents require_file(std::optional<Contents> contents, const fs::path& path) {
