@@ -63,4 +63,3 @@ Of 70 variants of a CSV file, as spreadsheets and people write them, none was mi
 - A large `COPY` into a table that its own block has created, altered or written, other than emptied. It runs as one command if that fits.
 - Deferred constraints are checked at each step, and not at `COMMIT`.
 - No load above 2.2 GB has run, and none beside the burst.
-- Schema changes. An index build is a load into one fork that starts empty, with the table as its source.
