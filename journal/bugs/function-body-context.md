@@ -15,7 +15,7 @@ before the first write, and only once unless it is correlated.
 - Seeing the statement's own changes needs the writes to interleave with the calls, which SQLite's two-pass `UPDATE` and `INSERT … SELECT` rule out.
   So a `VOLATILE` function that reads the written table gets 0A000, unless no row can have changed before the call: a write of one row, outside `RETURNING`.
   That exception keeps `INSERT INTO t VALUES (next_number())` working, which matters because `VOLATILE` is the default.
-- [A patch](../../patches/sqlite/volatile-repeat.patch) adds `quorate_repeat(x)`, which treats each volatile subquery in `x` as correlated. A fake
+- [A patch](../../patches/sqlite/volatile-repeat.patch) adds `quorate_reevaluate(x)`, which treats each volatile subquery in `x` as correlated. A fake
   reference to an outer column would not do, since the caller may have no `FROM` item. Three cases that accepted 0A000 require the answer again.
 
 **Still refused.** A volatile argument beside a subquery, and a volatile `WITH` query that a function reads twice.

@@ -22,7 +22,7 @@ constexpr std::string_view kAllowedFunctions[] = {
     "abs", "char", "coalesce", "format", "glob", "hex", "ifnull", "iif", "instr", "length", "like", "likelihood",
     "likely", "lower", "ltrim", "max", "min", "nullif", "printf", "quote", "replace", "round", "rtrim", "sign",
     "soundex", "substr", "substring", "trim", "typeof", "unicode", "unlikely", "upper", "zeroblob",
-    "quorate_repeat",  // From patches/sqlite/volatile-repeat.patch.
+    "quorate_reevaluate",  // From patches/sqlite/volatile-repeat.patch.
     // Aggregate and window.
     "avg", "count", "group_concat", "sum", "total", "cume_dist", "dense_rank", "first_value", "lag",
     "last_value", "lead", "nth_value", "ntile", "percent_rank", "rank", "row_number",

@@ -100,7 +100,7 @@ void Resolver::resolve_lateral_query(TableReference& table, Source& source, Scop
   rewriter_.wrap_range(
       range,
       fmt::format("quorate_pack({}, 'packed_rows', 1, {}((SELECT quorate_pack_rows({}) FROM (", names.size(),
-                  must_repeat ? "quorate_repeat" : "", quote_identifiers(names)),
+                  must_repeat ? "quorate_reevaluate" : "", quote_identifiers(names)),
       "))))");
 }
 

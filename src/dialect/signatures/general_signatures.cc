@@ -108,7 +108,7 @@ std::vector<Signature> list_general_signatures() {
        kRecord,
        "quorate_record('x', 20, {0}, 'n', 23, {1})"},     // Of _pg_expandarray.
       {"?named", {kCommon, kText}, kCommon, "({0})"},     // An inlined function, and its name.
-      {"?repeat", {kCommon}, kCommon, "quorate_repeat"},  // See patches/sqlite/volatile-repeat.patch.
+      {"?repeat", {kCommon}, kCommon, "quorate_reevaluate"},  // See patches/sqlite/volatile-repeat.patch.
       {"?check_domain", {kCommon, kBoolean, kText, kText}, kCommon, "quorate_check_domain"},
       {"?field", {kRecord, kText}, kInt8, "quorate_integer_field"},
       {.names = "pg_get_keywords",

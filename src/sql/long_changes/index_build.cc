@@ -331,15 +331,14 @@ class IndexBuildHandler final : public ChangeHandler {
     const std::vector<SchemaObject> objects = context.schema.list_table_objects(change.request.table);
     const auto table = std::ranges::find(objects, "table", &SchemaObject::type);
     if (table == objects.end()) return description;
-    // A generated column reads only columns that are not generated, or earlier ones.
+    // The expression of a generated column names further columns.
     std::vector<StoredColumn> columns = parse_stored_table(table->sql).columns;
-    std::ranges::reverse(columns);
-    std::ranges::stable_partition(columns,
-                                  [](const StoredColumn& column) { return !column.generated_sql.empty(); });
-    for (const StoredColumn& column : columns) {
-      if (!has_name(description, column.name)) continue;
-      description += fmt::format("{}\n{}\n{}\n{}\n;", column.type_sql, column.collation_sql,
-                                 column.generated_sql, column.missing_sql);
+    const auto is_named = [&](const StoredColumn& column) { return has_name(description, column.name); };
+    for (auto column = std::ranges::find_if(columns, is_named); column != columns.end();
+         column = std::ranges::find_if(columns, is_named)) {
+      description += fmt::format("{}\n{}\n{}\n{}\n;", column->type_sql, column->collation_sql,
+                                 column->generated_sql, column->missing_sql);
+      columns.erase(column);
     }
     return description;
   }

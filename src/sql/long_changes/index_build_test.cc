@@ -145,7 +145,7 @@ class SimulatedBuild final : public ChangeDriver, public TestDatabase {
   std::string draw_b() { return fmt::format("'{}{}'", random_() % 2 == 0 ? "b" : "B", random_() % 30); }
   std::string draw_row() {
     return fmt::format("({}, {}, {}, {}, repeat('p', {}))", random_() % kKeyCount, draw_a(), draw_b(),
-                       random_() % 5 == 0 ? "NULL" : fmt::to_string(random_() % 12 / 2.0),
+                       random_() % 5 == 0 ? "NULL" : fmt::to_string(static_cast<double>(random_() % 12) / 2),
                        random_() % 4 == 0 ? random_() % 40'000 : 0);
   }
 
