@@ -106,8 +106,8 @@ std::vector<Signature> list_general_signatures() {
       {"?element",
        {kInt8, kInt4},
        kRecord,
-       "quorate_record('x', 20, {0}, 'n', 23, {1})"},     // Of _pg_expandarray.
-      {"?named", {kCommon, kText}, kCommon, "({0})"},     // An inlined function, and its name.
+       "quorate_record('x', 20, {0}, 'n', 23, {1})"},         // Of _pg_expandarray.
+      {"?named", {kCommon, kText}, kCommon, "({0})"},         // An inlined function, and its name.
       {"?repeat", {kCommon}, kCommon, "quorate_reevaluate"},  // See patches/sqlite/volatile-repeat.patch.
       {"?check_domain", {kCommon, kBoolean, kText, kText}, kCommon, "quorate_check_domain"},
       {"?field", {kRecord, kText}, kInt8, "quorate_integer_field"},
