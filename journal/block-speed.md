@@ -89,7 +89,10 @@ Reusing the last connection took a tenth off the front end in one local pair of 
 | A round takes the thread's CPU usage only if a slow task would matter. | 1.6% |
 | A block's job that meets a young equal one names it, and makes no call once that has committed. | the jobs had 11% of a replay |
 
-The last could not share one ID between a node's concurrent blocks: a slow block would then get 40001 once a faster one's job had run.
+Together they show no gain in the front end. In two alternating pairs of runs, with three nodes on 12 busy CPUs at 12,000 a second, it took 109 and 107 µs a block on a node before, and 114 and 111 after.
+A follower's replay fell from 43 and 41 µs to 36 and 34, which includes the end of its wait for a turn.
+
+The last change could not share one ID between a node's concurrent blocks: a slow block would then get 40001 once a faster one's job had run.
 
 I expected the instruction cache and the wake-ups to explain why a statement takes ten times as long as in `session_benchmark`. Stages, polling and huge pages would each have shown that.
 
