@@ -24,6 +24,8 @@ constexpr int kFirstPassDelaysPerInterval = 2880;
 constexpr uint64_t kMinBytesPerSecond = 4 * kMiB;
 constexpr uint64_t kMaxBytesPerSecond = 200 * kMiB;
 constexpr PageNumber kPagesPerStep = 1024;
+constexpr double kBurstEntriesPerSecond = 10'000;
+constexpr Duration kMaxRateSampleAge = std::chrono::seconds(10);
 constexpr Duration kRequestPollInterval = std::chrono::milliseconds(200);
 
 // One of them may be the source of the copy.
@@ -79,20 +81,38 @@ void Verifier::run_passes() {
     const uint64_t step_count =
         replica_.get_pages().get_file_bytes() / storage::kPageBytes / kPagesPerStep + 1;
     const uint64_t first_step = std::random_device()();
-    const auto verify_steps = [&](uint64_t begin, uint64_t end) {
-      for (uint64_t step = begin; step < end; ++step) {
+    const uint64_t record_step = std::random_device()() % step_count;
+    const TimePoint record_deadline = start_time - interval_ / 2;
+    bool has_verified_records = false;
+    // The records that a burst has buffered take a third of a second to sort, which delays its writes.
+    const auto verify_records_if_quiet = [&] {
+      if (has_verified_records || (has_write_burst() && Clock::now() < record_deadline)) return;
+      has_verified_records = true;
+      verify_record_files();
+      verify_part(std::nullopt, /*asks_all_peers=*/false);
+    };
+    for (uint64_t step = 0; step < step_count || !has_verified_records; ++step) {
+      if (step >= record_step) verify_records_if_quiet();
+      if (step < step_count) {
         const auto number = static_cast<PageNumber>((first_step + step) % step_count * kPagesPerStep + 1);
         verify_pages({number, number + kPagesPerStep}, /*asks_all_peers=*/false);
-        run_requested_comparisons();
+      } else {
+        wait_for(kRequestPollInterval);
       }
-    };
-    const uint64_t record_step = std::random_device()() % step_count;
-    verify_steps(0, record_step);
-    verify_record_files();
-    verify_part(std::nullopt, /*asks_all_peers=*/false);
-    verify_steps(record_step, step_count);
+      run_requested_comparisons();
+    }
     if (std::exchange(is_confirming_copy_, false)) directory_.clear_unconfirmed_copy();
   }
+}
+
+// Judges by the time since the last call. If that is long ago, it assumes one.
+bool Verifier::has_write_burst() {
+  const Index index = replica_.get_applied_index();
+  const TimePoint now = Clock::now();
+  const std::chrono::duration<double> elapsed = now - std::exchange(rate_sampled_at_, now);
+  const uint64_t entry_count = index - std::exchange(sampled_index_, index);
+  return elapsed > kMaxRateSampleAge ||
+         static_cast<double>(entry_count) > kBurstEntriesPerSecond * elapsed.count();
 }
 
 void Verifier::verify_record_files() {

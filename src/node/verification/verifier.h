@@ -28,6 +28,7 @@ class Verifier {
 
  private:
   void run_passes();
+  bool has_write_burst();
   void verify_record_files();
   void verify_pages(storage::PageRange range, bool asks_all_peers);
   void verify_part(const snapshot_protocol::StatePart& part, bool asks_all_peers);
@@ -44,6 +45,8 @@ class Verifier {
   const Duration interval_;
   StateSampler sampler_;
   BytePacer pacer_;
+  TimePoint rate_sampled_at_;
+  Index sampled_index_;
   // Whether this node is an unconfirmed copy, and two or more peers have agreed with it throughout this pass.
   bool is_confirming_copy_ = false;
   Mailbox<snapshot_protocol::StatePart> requested_parts_;

@@ -1,11 +1,11 @@
 #include "storage/checkpoint/database_copy.h"
 
 #include <algorithm>
-#include <future>
 #include <random>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/read_queue.h"
 #include "storage/damage_state.h"
 
 namespace quorate::storage {
@@ -15,12 +15,38 @@ constexpr const char* kProgressFileName = "copy_progress";
 // Saving the progress costs two flushes. A resumed copy repeats up to this many chunks.
 constexpr uint64_t kChunksPerProgressWrite = 16;
 static_assert(kChunksPerProgressWrite < DatabaseCopySource::kWindowChunkCount / 2);
-// Changed pages are scattered. Read one at a time, they would fall behind the checkpoints of a burst.
-constexpr size_t kRangesPerThread = 16;
+// Changed pages are scattered, and a burst changes 15,000 a second. A delta ends only if it reads them
+// faster.
+constexpr size_t kReadQueueDepth = 64;
+constexpr size_t kMinQueuedRangeCount = 8;  // In a chunk.
 
 uint64_t make_copy_id() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+// Reads `numbers` into `pages` asynchronously. Returns which of them have arrived intact: none without
+// io_uring.
+std::vector<bool> try_read_scattered_pages(DatabaseFile& file, std::span<const PageNumber> numbers,
+                                           std::span<AlignedPage> pages) {
+  std::vector<bool> is_read(numbers.size());
+  std::unique_ptr<ReadQueue> queue;
+  try {
+    queue = file.open_read_queue(kReadQueueDepth);
+  } catch (const StorageError&) {
+    return is_read;
+  }
+  for (size_t started_count = 0, finished_count = 0; finished_count < numbers.size();) {
+    for (; started_count < std::min(numbers.size(), finished_count + kReadQueueDepth); ++started_count)
+      queue->add_read(get_page_offset(numbers[started_count]), pages[started_count].bytes, started_count);
+    queue->finish_reads(std::min(started_count - finished_count, kReadQueueDepth / 4),
+                        std::chrono::seconds(1), [&](uint64_t index, bool has_succeeded) {
+                          ++finished_count;
+                          is_read[index] =
+                              has_succeeded && file.is_page_intact(numbers[index], pages[index].bytes);
+                        });
+  }
+  return is_read;
 }
 
 ConstPageSpan get_page(std::string_view pages, size_t index) {
@@ -107,22 +133,19 @@ void DatabaseCopySource::read_intact_pages(const std::vector<PageRange>& ranges,
 }
 
 std::string DatabaseCopySource::read_pages(const std::vector<PageRange>& ranges) {
-  std::vector<size_t> offsets{0};
-  for (const PageRange& range : ranges)
-    offsets.push_back(offsets.back() + (range.end - range.begin) * kPageBytes);
-  std::vector<AlignedPage> buffer(offsets.back() / kPageBytes);
+  const std::vector<PageNumber> numbers = PageSet(ranges).list_pages();
+  std::vector<AlignedPage> buffer(numbers.size());
+  const std::vector<bool> is_read = ranges.size() >= kMinQueuedRangeCount
+                                        ? try_read_scattered_pages(store_.file_, numbers, buffer)
+                                        : std::vector<bool>(numbers.size());
+  for (size_t first = 0; const PageRange& range : ranges) {
+    const size_t count = range.end - range.begin;
+    if (!std::all_of(is_read.begin() + static_cast<ptrdiff_t>(first),
+                     is_read.begin() + static_cast<ptrdiff_t>(first + count), std::identity()))
+      store_.file_.read_pages(range.begin, get_bytes(std::span(buffer).subspan(first, count)));
+    first += count;
+  }
   const std::span<char> bytes = get_bytes(buffer);
-  const auto read_ranges = [&](size_t first) {
-    for (size_t index = first; index < std::min(first + kRangesPerThread, ranges.size()); ++index) {
-      store_.file_.read_pages(ranges[index].begin,
-                              bytes.subspan(offsets[index], offsets[index + 1] - offsets[index]));
-    }
-  };
-  std::vector<std::future<void>> reads;
-  for (size_t first = kRangesPerThread; first < ranges.size(); first += kRangesPerThread)
-    reads.push_back(std::async(std::launch::async, read_ranges, first));
-  read_ranges(0);
-  for (std::future<void>& read : reads) read.get();
   return {bytes.data(), bytes.size()};
 }
 
