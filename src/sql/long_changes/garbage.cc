@@ -25,6 +25,7 @@ using storage::PageNumber;
 constexpr int64_t kMaxUndetachedPageCount = 256;
 // Of one step. Only a page's contents tell whether it has overflow pages, so a tree's pages are read.
 constexpr size_t kMaxTreePageCount = 256;
+constexpr size_t kLoadedStepCount = 3;
 constexpr size_t kMaxListedPageCount = 4096;
 constexpr int kMaxRowCount = 64;
 
@@ -118,6 +119,8 @@ void free_garbage(TransactionContext& context) {
     }
     pages.commit_changes();
   }
+  // A follower that waited for the disk here would delay all later votes.
+  walk.load_next_pages(connection.get_pages(), kLoadedStepCount * kMaxTreePageCount);
   const RowObserver::Pause pause(context.rows);
   connection.run_query(fmt::format("DELETE FROM {} WHERE id <= ?1", kGarbageTable), {last_id});
   if (walk.is_finished()) return;

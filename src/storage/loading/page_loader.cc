@@ -68,6 +68,10 @@ std::shared_ptr<LoadTicket> PageLoader::start_load(std::unique_ptr<PageSearch> s
                                                           std::move(on_progress));
 }
 
+void PageLoader::replace_unawaited_load(std::span<const PageNumber> numbers) {
+  unawaited_load_ = numbers.empty() ? nullptr : start_load(make_list_search(numbers), LoadPriority::kScan);
+}
+
 void PageLoader::stop() {
   for (const std::unique_ptr<LoadThread>& thread : threads_) thread->stop();
 }

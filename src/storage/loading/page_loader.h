@@ -92,6 +92,8 @@ class PageLoader {
   // load, or some of its tracked parts, have completed.
   std::shared_ptr<LoadTicket> start_load(std::unique_ptr<PageSearch> search, LoadPriority priority,
                                          std::function<void()> on_progress = nullptr);
+  // Starts a load that nobody waits for, and cancels the previous such load.
+  void replace_unawaited_load(std::span<const PageNumber> numbers);
   // No method of a search runs afterwards, and no load completes.
   void stop();
 
@@ -125,6 +127,7 @@ class PageLoader {
   ReadPages read_pages_;
   std::atomic<size_t> read_page_count_ = 0;
 
+  std::atomic<std::shared_ptr<LoadTicket>> unawaited_load_;
   std::atomic<bool> is_unavailable_ = false;
   std::array<std::unique_ptr<LoadThread>, kThreadCount> threads_;
 };

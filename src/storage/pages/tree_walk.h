@@ -14,9 +14,12 @@ struct TreeWalk {
   };
 
   bool is_finished() const { return path.empty(); }
-  // Returns up to `max_count` further pages, overflow pages included. No later call reads them, so they may
-  // be freed. Omits what lies below a malformed page. Throws as PageTransaction::read_page does.
+  // Returns up to `max_count` further pages, or fewer if they are overflow pages. No later call reads them,
+  // so they may be freed. Omits what lies below a malformed page. Throws as PageTransaction::read_page does.
   std::vector<PageNumber> take_pages(PageTransaction& transaction, size_t max_count);
+  // Starts to load about the next `page_count` pages, as far as the cached ones name them. Reads no page from
+  // disk.
+  void load_next_pages(const PageTransaction& transaction, size_t page_count) const;
 
   std::vector<Level> path;  // Starts at the root.
 };
