@@ -73,6 +73,9 @@ A snapshot's records used to be ahead of its pages, and a backup replayed the lo
 Each node checks only itself, against a random peer, so no node coordinates, and no request can make a node distrust its data. That reads each page twice a day instead of once.
 A page's hash is 0.2% of its size, so a tree of range hashes would save nothing that matters.
 
+The comparison of the records took a third of a second of CPU time on both nodes under the burst, in one piece, since it sorts what the record store has buffered. It shares a lock with the scans for pending jobs.
+So it now waits for a time with under 10,000 entries a second. I did not isolate its effect on the latency.
+
 `quorate verify` still copies a small database, because only copies name the table and check indexes against their tables.
 
 ## Measurements

@@ -21,7 +21,16 @@ Digests do not compress, so the page hash is folded into the last four bytes of 
 
 ## Cost
 
-The target of at most 3% more CPU time is probably missed. 5eb2331a and c9215e87 ran `quorate bench burst --seconds 12 --seed 1` in turn, five times each, on an idle 32-core machine without link-time optimization.
+A profile of the burst at 40,000 commands a second on three nodes, from its second 32 to 47, while the first verification ran, had 185,774 samples in the nodes. It had no link-time optimization, and 12 CPUs of a busy machine.
+
+| part | share |
+| --- | --- |
+| xxHash in the executing threads, with the digests of rows and request IDs | 1.0% |
+| the allocator, all sets of pages, the page numbers of entries, and the summaries | 0.2% |
+| the threads of verification, with one comparison of the records | 0.8% |
+| all | 2.0% |
+
+That is within the target of 3%. A profile misses what these parts cost others through the caches. The only comparison of two commits gave more, when the change was new: 5eb2331a and c9215e87 ran `quorate bench burst --seconds 12 --seed 1` in turn, five times each, on an idle 32-core machine without link-time optimization.
 
 | | before | after |
 | --- | --- | --- |
@@ -54,6 +63,6 @@ Its cost: if such a node becomes master, the others lose their common layout, an
 Ranges took 64 bytes each across their copies, and dropping an index freed 2,073 pages in 2,047 ranges: 2.7 GB at 2 TB. A Roaring bitmap takes at most two bytes for each free page and one
 bit for each page of the file, or 64 MB at 2 TB, in six copies during a checkpoint. It has no run containers in memory, because CRoaring leaves them fragmented at 16 bits a page.
 
-The manifest holds the whole bitmap. A snapshot sends it in pieces of 1 MiB, since evenly scattered free pages would pass the limit of one message at 8 TiB.
+The manifest holds [its differences from a base file](differential-sync.md#free-pages-in-the-manifest). A snapshot sends it in pieces of 1 MiB, since evenly scattered free pages would pass the limit of one message at 8 TiB.
 
 SQLite works with page numbers past 2^31 once `DROP` compares them unsigned. An interactive block numbers its private pages from the top, so every block tests that.
