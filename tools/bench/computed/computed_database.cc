@@ -103,6 +103,8 @@ class ComputedDatabaseFile final : public File {
 
   // Consecutive computed pages take one read, as they would in a stored file.
   size_t read_at(uint64_t offset, std::span<char> buffer) override {
+    if (get_number(offset) >= pages_.get_end_page())
+      return real_file_->read_at(locate_page(get_number(offset)).offset, buffer);
     std::vector<Location> locations;
     size_t computed_bytes = 0;
     for (size_t done = 0; done < buffer.size(); done += kPageBytes)
