@@ -55,6 +55,12 @@ def wait_for_resynchronisation(cluster, node):
 def cluster(start_cluster, layout):
     cluster = start_cluster("--layout", layout, "--memory-limit", "256MiB", "--preferred-master-site", "a")
     cluster.allows_divergence = True
+    # Otherwise a pass begins after 30 s, and may correct the row before a command reads it.
+    cluster.config_file.write_text('verify_interval = "1000d"\n' + cluster.config_file.read_text())
+    for node in cluster.nodes:
+        cluster.control(f"stop {node.name}")
+        cluster.control(f"start {node.name}")
+        cluster.wait_for_master()
     return cluster
 
 
