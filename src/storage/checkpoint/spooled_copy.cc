@@ -72,13 +72,14 @@ void SpooledCopySource::read_ahead(EndCondition can_end) {
     get_posix_file_system().create_directory(spool_path_.parent_path());
     spool_ = get_posix_file_system().open_file(spool_path_, Caching::kBuffered);
   }
+  // Counting the remaining pages scans a bitmap of the whole file, which takes longer than several chunks.
+  if (offsets_.back() > kMaxSpooledBytesPerFileByte * store_.get_file_bytes() ||
+      kMinFreeBytesPerSpooledByte * (offsets_.back() + live_.get_remaining_bytes()) >
+          fs::space(spool_path_).available) {
+    return;
+  }
   for (int chunk_count = 0; chunk_count < kChunksPerReadAhead; ++chunk_count) {
     const uint64_t spooled_bytes = offsets_.back();
-    if (spooled_bytes > kMaxSpooledBytesPerFileByte * store_.get_file_bytes() ||
-        kMinFreeBytesPerSpooledByte * (spooled_bytes + live_.get_remaining_bytes()) >
-            fs::space(spool_path_).available) {
-      return;
-    }
     std::optional<DatabaseChunk> chunk = read_live_chunk(live_.get_next_sequence_number(), can_end);
     if (!chunk) return;
     if (chunk->manifest) {
