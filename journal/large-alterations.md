@@ -69,4 +69,5 @@ The random schema changes against PostgreSQL also run with each statement commit
 - A row must keep its key in the shadow, so new values of a rowid key are copied inline. So does a `SERIAL` column, whose sequence does not exist until the commit.
 - The foreign keys of a converted column are checked inline. A validation on the shadow would need triggers that read it.
 - The shadow's secondary indexes get random inserts. Far beyond the cache, each costs a read, where the sorted build of an index needs none.
+- No bug has been planted to show that these tests find it.
 - An inline copy that cannot fit its memory limit gets 54000 only when it reaches that limit.

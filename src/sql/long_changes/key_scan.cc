@@ -10,6 +10,7 @@ namespace {
 std::string format_list(std::span<const std::string> key, std::string_view prefix,
                         std::string_view suffix = "") {
   std::vector<std::string> items;
+  items.reserve(key.size());
   for (const std::string& column : key)
     items.push_back(fmt::format("{}{}{}", prefix, quote_identifier(column), suffix));
   return fmt::to_string(fmt::join(items, ", "));
@@ -17,6 +18,7 @@ std::string format_list(std::span<const std::string> key, std::string_view prefi
 
 std::string format_parameters(size_t first_number, size_t count) {
   std::vector<std::string> items;
+  items.reserve(count);
   for (size_t offset = 0; offset < count; ++offset)
     items.push_back(fmt::format("?{}", first_number + offset));
   return fmt::format("({})", fmt::join(items, ", "));

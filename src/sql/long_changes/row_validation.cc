@@ -108,6 +108,7 @@ class RowValidationHandler final : public ChangeHandler {
       tracker.add_trigger(rule.parent, "DELETE", format_body(filter));
       // The first term spares the search for children if an update assigns the old values.
       std::vector<std::string> comparisons;
+      comparisons.reserve(rule.parent_columns.size());
       for (const std::string& column : rule.parent_columns)
         comparisons.push_back(fmt::format("OLD.{0} IS NOT NEW.{0}", quote_identifier(column)));
       tracker.add_trigger(rule.parent, format_update_event(context, rule.parent, rule.parent_columns),

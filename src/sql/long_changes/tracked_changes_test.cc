@@ -25,7 +25,7 @@ class Comparison final : public ChangeDriver {
     stepped_.environment.rejects_statements = true;
     run_on_both("CREATE TABLE parents (id INT PRIMARY KEY, code TEXT UNIQUE, visits INT)");
     run_on_both(
-        fmt::format("CREATE TABLE items (id INT NOT NULL, part INT NOT NULL, tag INT UNIQUE, parent_id INT, "
+        fmt::format("CREATE TABLE items (id INTEGER NOT NULL, part INT NOT NULL, tag INT UNIQUE, parent_id INT, "
                     "amount INT, {}) {}",
                     key, table_options));
     run_on_both("CREATE INDEX by_amount ON items (amount, parent_id)");
@@ -141,8 +141,7 @@ class Comparison final : public ChangeDriver {
         fmt::format("UPDATE parents SET visits = visits + 1, id = id WHERE id = {}", parent_id),
         fmt::format("DELETE FROM parents WHERE id = {}", parent_id + 10),
         // These move a violating row behind the scan, and repair the rows.
-        "UPDATE items SET id = -id - 1000 WHERE id > 100 AND (amount IS NULL OR amount::int < 0 OR parent_id "
-        "= 99)",
+        "UPDATE items SET id = -id - 999 WHERE id > 99 AND (coalesce(amount::int, -1) < 0 OR parent_id = 99)",
         "INSERT INTO parents SELECT g, 'c' || g, 0 FROM generate_series(0, 9) g ON CONFLICT DO NOTHING"};
     const std::vector<std::string> violations = {
         fmt::format("UPDATE items SET amount = NULL WHERE id = {}", id),

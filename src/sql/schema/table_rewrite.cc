@@ -119,6 +119,7 @@ void TableRewrite::finish() {
   StoredTable table = load_stored_table(context_, name);
   const ShadowTable shadow = make_shadow_table(table);
   std::vector<std::string> changed_columns;
+  changed_columns.reserve(expressions_.size());
   for (const auto& [column, expression] : expressions_) changed_columns.push_back(column);
   if (!can_copy_in_steps(table, shadow) ||
       !try_claim_shadow_table(context_, name, source_->name, fmt::to_string(fmt::join(changed_columns, ", ")),
