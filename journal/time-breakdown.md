@@ -146,3 +146,7 @@ A flush had a p99 of 2 ms in memory and of 55 to 67 ms on the disk, to which eac
 The second run left two questions that need a disk and eight CPUs for each node, since one machine holds at most three such nodes on its one disk.
 Which of nine candidate changes shortens a follower's replay of a batch? One run switches each of them every 5 s, so that all are compared on the same machines.
 And do writes resume within 1 s of the loss of the master's site, now that the master keeps its voters near, and within 15 s of a power loss? The cluster is again six nodes and one client machine for each site.
+
+Two attempts at 5cded3a4 answered neither question, because the hosts stole 50 to 66% of the CPU time of two or three nodes. They acknowledged 12,000 and 15,000 commands a second.
+I blamed the pacing of voters for the first. That was wrong: the starved node was the master, and nothing made it hand over. In the second the master did pause for its voters, 44 to 67% of the time.
+An overloaded master now hands over if much of its CPU time is stolen, and pacing costs at most a fifth. The next attempt asks the same, and whether the burst now lasts ten minutes with right answers.
