@@ -1,12 +1,23 @@
 #include "storage/checkpoint/copy_tracker.h"
 
 #include <algorithm>
+#include <bit>
+#include <boost/iterator/function_output_iterator.hpp>
 
 namespace quorate::storage {
 namespace {
 
 constexpr auto kCopyIdleTimeout = std::chrono::seconds(1);
 constexpr int kStarvingRoundCount = 2;
+
+// dynamic_bitset::count looks up each byte, which takes 40 ms at 2 TB. Nearly all blocks of a delta are 0.
+size_t count_pages(const boost::dynamic_bitset<>& pages) {
+  size_t page_count = 0;
+  to_block_range(pages, boost::make_function_output_iterator([&](boost::dynamic_bitset<>::block_type block) {
+                   if (block != 0) page_count += std::popcount(block);
+                 }));
+  return page_count;
+}
 
 }  // namespace
 
@@ -66,7 +77,7 @@ CopyTracker::Work CopyTracker::take_pages(uint64_t copy_id, size_t max_page_coun
 
 size_t CopyTracker::get_remaining_page_count(uint64_t copy_id) const {
   const std::scoped_lock lock(mutex_);
-  return copies_.at(copy_id).remaining_pages.count();
+  return count_pages(copies_.at(copy_id).remaining_pages);
 }
 
 int CopyTracker::get_round_count(uint64_t copy_id) const {
@@ -85,7 +96,7 @@ bool CopyTracker::has_starving_copy(Duration duration) const {
   return std::ranges::any_of(copies_, [&](const auto& entry) {
     const Copy& copy = entry.second;
     return duration > Duration() && copy.round_count >= kStarvingRoundCount && copy.is_finishing() &&
-           elapsed * copy.remaining_pages.count() <= duration * copy.round_page_count;
+           elapsed * count_pages(copy.remaining_pages) <= duration * copy.round_page_count;
   });
 }
 
