@@ -34,6 +34,32 @@ The times are µs a command, from `/proc/PID/task/*/schedstat` over three late s
 | searches that are not repeated | 3% | the same |
 | a third replay worker on four CPUs | three replay 30 to 50% more than two, if a CPU is free | |
 
+## Result: the targets are missed
+
+The default builds of 3d80b6a9 and 855c275b ran on another Zen 3 host. The later commit has other changes too. Three alternating pairs of `burst --rate 130000` lost 5 to 11 CPUs to other tenants in five of six runs, so they show no peak.
+In the two pairs with like steal, the master's workers took 42 to 43 µs before and 34 to 35 after, and a near follower's 33 to 45 before and 29 after. The front end took more, 14 to 16 µs against 8 to 20, and I did not find why.
+The steal then ended. These are single runs.
+
+| `peak --rate 70000 --seconds 5`, 855c275b | goodput | p50; p99, ms | µs a command: master; followers |
+| --- | --- | --- | --- |
+| 48,600 | all | 14; 17 | 63; 44 to 51 |
+| 63,900 | all | 16; 41 | 55; 41 to 45 |
+| 70,000, the first step, with one CPU stolen | all | 18; 54 | 51; 39 to 43 |
+| 84,000 | all | 31; 95 | 50; 40 to 43 |
+| 100,800 | 60,500 | 767; 1,691 | 51; 41 to 44 |
+
+| `append --rate 65000 --seconds 6` | thousands in each second | workers, µs: master; followers |
+| --- | --- | --- |
+| 3d80b6a9 | 43, 43, 42, 36, 34, 34 | 26.9; 31 to 32 |
+| 855c275b | 50, 43, 49, 47, 48, 56 | 21.0; 21 to 22 |
+
+## What remains
+
+- **The p99 passes 50 ms at two thirds of the saturation rate.** That cause is not isolated; `peak --breakdown` at 70,000 to 85,000 is the next measurement. No rate was held for 30 s.
+- **Saturation is the sum of all threads:** five CPUs at 50 µs and four at 41 both give about 98,000 a second. Six CPUs for each node of the master's site and four for the others ran only under steal, and showed nothing.
+- **The third replay worker on four CPUs has no measurement of its own in a cluster.** Under steal, the far followers' workers waited 12 to 14 µs a command for a CPU.
+- The profile covers neither the front end nor the network thread, which have 14 µs of the master's.
+
 ## The roofline
 
 On that host, the master's threads outside execution take 22 µs a command: the front end 8, the network 6, compression 2.5, and storage 4. With five CPUs, 120,000 a second leaves 19 µs for execution, at no idle time.
