@@ -99,15 +99,36 @@ So it now waits for a time with under 10,000 entries a second. I did not isolate
 
 A time limit ended both runs before the script's last check. The second run's nodes were then started again: `verify` found the planted page and nothing else, and passed after the repair.
 
-A delta under the burst has all that the burst writes between the two checkpoints, so repairing a page that way moves a quarter of this small database, not under 5%. That amount does not grow with the data.
+A delta under the burst has all that the burst writes between the two checkpoints, so repairing a page that way, as was done then, moved a quarter of this small database, not under 5%. That amount does not grow with the data.
 
 The fixed cost is 1.5 s for a catch-up and 3.3 s for a backup. Beyond it, scattered pages took 60 MiB/s in a catch-up and 44 MiB/s in a backup. At those rates, 1% of 2 TB takes 6 and 8 minutes. At the default of 100 MiB/s, `verify` takes 7 hours.
 
 One profile of the burst on three nodes, over the 28 s after the first pass had begun, had 0.8% of its 106,000 samples in verification. The summaries do not show among the symbols; the whole checkpoint thread had 2.4%.
 No run has compared the commits before and after on an idle machine.
 
+## Under the burst
+
+`quorate bench repair` on three nodes. Each row is one run, on a machine with a load average above 100.
+
+| run | result |
+| --- | --- |
+| 0.9 GiB in tmpfs, 10,000 commands a second | A damaged page took 30 ms and 4 KiB. A wrong row took 1.8 s and 36 KiB after a write, and 5.1 s and 8 KiB after `verify`. Incremental backups of 163 and 249 MiB took 1.8 s each. A catch-up of 215 MiB, with a SIGKILL, took 8.2 s. The nodes' pages and the restored chain had equal hashes. |
+| 8,000 users in tmpfs, 40,000 a second, 12 CPUs | The wrong rows took 27 and 38 s until the node was current again. A time limit ended the run during its catch-up. |
+| 2 TB computed, on disk, emulated sites, 25,000 a second, 12 CPUs | A delta of 1,133 MiB arrived in 11.5 s, and took 13.3 s to install. The node had not replayed its backlog when a time limit ended the run 28 s later. |
+
+At first, no delta of the computed 2 TB ended: it moved about 22 MiB/s, also on an idle machine, which is less than the burst changes. I made three changes, and did not measure each alone.
+
+- My first guess was the 16 threads that read scattered pages. io_uring did not end the problem.
+- The spool counted the remaining pages for each chunk, in a bitmap of 64 MB. It now does so once for 16 chunks. That did not end it either.
+- The computed file read consecutive new pages one at a time, which no stored file does. After that fix the delta ended.
+
+The calculation for 2 TB takes the burst's changes as 45 MiB/s, from the growth of the journal, so a transfer gains about 55 MiB/s.
+On an idle machine with 24,000 stored users, emulated sites and 40,000 a second, the full backup took about 155 s, and `verify --in-place` and its repair had not ended after 130 s. That run had neither of the last two changes.
+
 ## What remains
 
+- No run on a disk has taken the whole scenario at 40,000 a second.
+- `CopyTracker` should keep the count of the remaining pages instead of scanning for it.
 - Each checkpoint still copies and compares the bitmap of free pages in memory. No test sends one of more than one 1 MiB piece.
 - Damaged or diverged records cost a copy of all request IDs, and space for it. Sending the index range of the damaged file would avoid that.
 - A damaged page 1 at start, or a sector that stays unreadable, costs a full copy.

@@ -19,7 +19,7 @@ Only a leaf tells whether it has overflow pages, so every page is read. A row of
 A step reads the path again, so the scan detector sees the parent, reads ahead, and keeps the leaves from displacing the cache.
 
 That was not enough. On three nodes at 15,000 commands a second and a busy disk, `DROP TABLE` of 817 MB took 19 ms and `ANALYZE` 158 ms, but the p99 of all sites rose from 47 ms to between 60 and 119 ms for the 42 s of the freeing.
-A follower installs in order, so each step's reads delay its votes. Each step now starts loading the pages of the next three.
+A follower installs in order, so each step's reads delay its votes. Each step now starts loading the pages of the next three. A run with 511 MB then took 10.3 s, with a p99 of 47 to 62 ms.
 
 The plan was that the master walks and logs the page numbers. That would spare the followers the reads, but a node of another layout could not use the numbers, and a wrong list would corrupt all nodes alike.
 
