@@ -108,11 +108,12 @@ No run has compared the commits before and after on an idle machine.
 
 ## Under the burst
 
-`quorate bench repair` on three nodes. Each row is one run, on a machine with a load average above 100.
+`quorate bench repair` on three nodes. Each row is one run, on a machine with a load average above 50.
 
 | run | result |
 | --- | --- |
 | 0.9 GiB in tmpfs, 10,000 commands a second | A damaged page took 30 ms and 4 KiB. A wrong row took 1.8 s and 36 KiB after a write, and 5.1 s and 8 KiB after `verify`. Incremental backups of 163 and 249 MiB took 1.8 s each. A catch-up of 215 MiB, with a SIGKILL, took 8.2 s. The nodes' pages and the restored chain had equal hashes. |
+| 2.5 GiB in tmpfs, 40,000 a second, shared CPUs | A damaged page took 0.1 s and 4 KiB. The wrong rows took 5.8 s and 32 KiB, and 8.8 s and 8 KiB. Incremental backups ran at 83 and 92 MiB/s. The catch-up of 743 MiB took 41.5 s, and commits took seconds from then on. The hashes were equal. |
 | 8,000 users in tmpfs, 40,000 a second, 12 CPUs | The wrong rows took 27 and 38 s until the node was current again. A time limit ended the run during its catch-up. |
 | 2 TB computed, on disk, emulated sites, 25,000 a second, 12 CPUs | A delta of 1,133 MiB arrived in 11.5 s, and took 13.3 s to install. The node had not replayed its backlog when a time limit ended the run 28 s later. |
 
