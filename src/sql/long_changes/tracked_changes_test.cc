@@ -24,10 +24,10 @@ class Comparison final : public ChangeDriver {
       : random_(seed), has_violations_(has_violations) {
     stepped_.environment.rejects_statements = true;
     run_on_both("CREATE TABLE parents (id INT PRIMARY KEY, code TEXT UNIQUE, visits INT)");
-    run_on_both(
-        fmt::format("CREATE TABLE items (id INTEGER NOT NULL, part INT NOT NULL, tag INT UNIQUE, parent_id INT, "
-                    "amount INT, {}) {}",
-                    key, table_options));
+    run_on_both(fmt::format(
+        "CREATE TABLE items (id INTEGER NOT NULL, part INT NOT NULL, tag INT UNIQUE, parent_id INT, "
+        "amount INT, {}) {}",
+        key, table_options));
     run_on_both("CREATE INDEX by_amount ON items (amount, parent_id)");
     run_on_both("CREATE TRIGGER skip AFTER UPDATE ON items BEGIN SELECT RAISE(IGNORE); END");
     run_on_both("INSERT INTO parents SELECT g, 'c' || g, 0 FROM generate_series(0, 19) g");
