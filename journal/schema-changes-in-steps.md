@@ -43,3 +43,31 @@ Both hidden trees are ordinary indexes in `sqlite_schema`, and the patch changes
 
 Its first seed found a defect that the cluster tests had missed. A writer's deletion first searches for the entry, and SQLite lets an insertion reuse its cursor's last search. So `INSERT OR REPLACE` of a row
 that was not yet in the index put the new entry at the old one's position. An insertion into a hidden index now always searches.
+
+That defect stands in for planted ones: none was tried.
+
+## Measurements
+
+`quorate bench schema-changes` has not run at its full size. These are single runs with three emulated sites of one node each, on 12 CPUs of a busy machine, with the data in memory (tmpfs) and no profile-guided build.
+They are the seconds of each phase, and the progress lines' p99 over all sites, which the far site dominates. It was 46 to 47 ms in the plain burst.
+
+| | 256 MiB, 1 GiB of receipts, 10,000 a second | p99 in every fifth second |
+| --- | --- | --- |
+| export | 17 s | 46 to 47 ms |
+| index of 4.9 million entries | 12 s | 45 to 50 ms |
+| foreign key | 10 s | 45 to 46 ms |
+| unique index, until the site was lost | 9 s | 45 to 47 ms |
+
+The scan takes most of a build: about 450,000 rows of 240 bytes a second on one thread, against about 900,000 inserted entries a second.
+
+That run never ended. The driver waited until less than half of the cache was dirty, and the load kept the new master's cache of 52 MiB above that. Steps now only slow down.
+On the machine's shared disk, the same size at 15,000 a second fell to 2,500 a second before any schema change, and the cause was not examined.
+
+## What remains
+
+- The run at 40,000 a second on six nodes, with its targets. Its indexes start with the user, so the sort is nearly in order; a random key is unmeasured.
+- A parallel scan. At the rate above, 6.6 billion rows take 4 hours, and a failover repeats all of it.
+- A large `COPY` still waits for half of the cache to be clean (`SteppedLoad::load_rows`), and could starve in the same way.
+- A column that the transaction has added counts only as a plain key, and not in an expression or a predicate.
+- An upgrade rebuilds no hidden index. A statement that is repeated within 10 s of the start would continue a build from before a change of a library.
+- After `ROLLBACK TO` has undone `CREATE UNIQUE INDEX`, the hidden index refuses duplicates until the block ends.
