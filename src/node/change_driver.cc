@@ -126,7 +126,8 @@ class ChangeDriverThread::Driver final : public sql::ChangeDriver {
   void submit_step(std::string payload, size_t unit_count) override {
     if (!std::exchange(is_stepping_, true)) ++stepping_driver_count;
     collect_outcomes(/*awaits_all=*/false);
-    // A full page cache would stop all writes. Others may keep it dirty for ever, so the steps only slow down.
+    // A full page cache would stop all writes. Others may keep it dirty for ever, so the steps only slow
+    // down.
     if (database_.is_checkpoint_behind()) pause_until(Clock::now() + kCheckpointDelay);
     pause_until(next_step_at_);
     add_advance(std::move(payload), unit_count);
