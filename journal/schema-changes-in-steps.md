@@ -61,6 +61,8 @@ They are the seconds of each phase, and the progress lines' p99 over all sites, 
 The scan takes most of a build: about 450,000 rows of 240 bytes a second on one thread, against about 900,000 inserted entries a second.
 
 That run never ended. The driver waited until less than half of the cache was dirty, and the load kept the new master's cache of 52 MiB above that. Steps now only slow down.
+A run with that correction and 0.6 GiB of receipts had right answers, a peak of 198 MiB, gaps of at most 147 ms, and 559 ms at the site loss. But each build added 42 to 110 ms to the worst site's p99, and the export, the
+foreign key and the column nothing. A compilation shared the CPUs, and the cause was not examined; the full cache is the first suspect.
 On the machine's shared disk, the same size at 15,000 a second fell to 2,500 a second before any schema change, and the cause was not examined.
 
 ## What remains
