@@ -145,7 +145,7 @@ std::unique_ptr<node::OfflineReplica> open_restored_replica(const BackupChain& c
       return replica;
     } catch (const node::ReplayError& error) {
       if (std::exchange(is_second_attempt, true) || !is_untyped_backup || replica->has_untyped_state()) throw;
-      report_step("{}; starting over with an upgrade through release 2843095", error.what());
+      report_step("{}; starting over with an upgrade through release 0.2.0", error.what());
     }
   }
 }

@@ -80,7 +80,7 @@ std::string suggest_upgrade_program(const Semantics& semantics) {
 
 void UpgradeProgram::check_installed(std::string_view subject) {
   if (is_installed()) return;
-  throw ConfigError(fmt::format("{} is from a release before e1da65a. Nothing was changed{}", subject,
+  throw ConfigError(fmt::format("{} is from a release before 0.3.0. Nothing was changed{}", subject,
                                 suggest_upgrade_program({})));
 }
 
