@@ -303,3 +303,19 @@ def test_backup_and_verification_ignore_an_unfinished_index(deploy, tmp_path):
     assert list_indexes(restored) == []
     # No session renews the change there. An equal statement would continue it.
     wait_until(lambda: list_changes(restored) == [], "the master has undone the build")
+
+
+def test_duplicates_of_a_replaced_column_or_table_do_not_fail_an_index(node):
+    node.query("UPDATE items SET code = 0; CREATE TABLE copies AS SELECT id, code, note FROM items")
+    run_in_steps(node, "ALTER TABLE copies DROP code; ALTER TABLE copies RENAME note TO code;"
+                       "CREATE UNIQUE INDEX ON copies (code)")
+    run_in_steps(node, "DROP TABLE items; ALTER TABLE copies RENAME TO items;"
+                       "CREATE UNIQUE INDEX by_code ON items (code)")
+    assert list_indexes(node) == ["by_code", "copies_code_idx"]
+
+
+def test_one_query_adds_a_column_with_the_time_and_indexes_it(node):
+    run_in_steps(node, "SET statement_timeout = '30s'; ALTER TABLE items ADD created_at TIMESTAMPTZ DEFAULT now();"
+                       "CREATE INDEX by_time ON items (created_at)")
+    assert node.query("SELECT count(*) FROM items INDEXED BY by_time "
+                      "WHERE created_at = (SELECT created_at FROM items WHERE id = 1)") == [(ROW_COUNT,)]

@@ -186,3 +186,45 @@ def test_rewrite_uses_the_time_zone_of_its_statement_and_names_the_real_key(node
         run_in_steps(node, "ALTER TABLE items ALTER note TYPE TEXT USING left(note, 3)")
     assert (raised.value.diag.table_name, raised.value.diag.constraint_name) == ("items", "items_note_key")
     assert "quorate_internal" not in str(raised.value)
+
+
+def test_conversion_reads_the_uncommitted_rows_of_another_table(node):
+    node.query("CREATE TABLE names (id INTEGER PRIMARY KEY, name TEXT); CREATE VIEW all_names AS TABLE names;"
+               "CREATE FUNCTION find_name(k INTEGER) RETURNS TEXT STABLE "
+               "RETURN (SELECT name FROM names WHERE id = k)")
+    for column, expression in [("owner_id", "find_name(owner_id)"),
+                               ("amount", "(SELECT name FROM all_names WHERE all_names.id = amount % 100)")]:
+        run_in_steps(node, "INSERT INTO names SELECT id, 'owner' FROM owners;"
+                           f"ALTER TABLE items ALTER {column} TYPE TEXT USING {expression}; DELETE FROM names")
+        assert node.query(f"SELECT DISTINCT {column} FROM items") == [("owner",)]
+
+
+def test_conversion_must_compute_one_value_from_each_row(node):
+    for expression, sqlstate in [("unnest(ARRAY[]::int[])", "0A000"), ("row_number() OVER ()", "42P20"),
+                                 ("(SELECT count(*) FROM items)", "0A000")]:
+        with expect_sqlstate(sqlstate):
+            run_in_steps(node, f"ALTER TABLE items ALTER amount TYPE INTEGER USING {expression}")
+    assert node.query("SELECT count(*) FROM items WHERE amount = id") == [(ROW_COUNT,)]
+
+
+def test_check_is_validated_as_the_user_of_its_statement(node):
+    with expect_sqlstate("23514"):
+        run_in_steps(node, "ALTER TABLE items ADD CHECK (current_user <> 'admin' OR amount < 0)")
+
+
+def test_violation_of_a_domain_names_the_domain(node):
+    node.query("CREATE DOMAIN required AS INTEGER NOT NULL")
+    with pytest.raises(psycopg.errors.NotNullViolation, match="domain required"):
+        run_in_steps(node, "ALTER TABLE items ADD extra required")
+
+
+def test_block_repeats_a_change_and_is_told_of_a_lost_one(node):
+    with node.connect(autocommit=False, options=IN_STEPS) as connection:
+        for _ in range(2):
+            connection.execute("ALTER TABLE items ALTER amount TYPE INTEGER USING amount + 1")
+        connection.commit()
+        connection.execute(FOREIGN_KEY)
+        node.query("ALTER TABLE owners RENAME TO users; ALTER TABLE users RENAME TO owners")
+        with expect_sqlstate("40001"):
+            connection.execute("CREATE INDEX ON items (amount)")
+    assert node.query("SELECT DISTINCT amount - id FROM items") == [(2,)]

@@ -5,6 +5,7 @@
 
 #include "base/memory/memory_pool.h"
 #include "execution/interrupt_errors.h"
+#include "sql/long_changes/stepped_change.h"
 #include "sql/request_ids/request_record.h"
 
 namespace quorate::pgwire {
@@ -410,6 +411,11 @@ Task<> Transaction::replace_snapshot(LocalRun run, node::SnapshotRequest request
   LocalTransactionPointer local;
   const LocalRunResult result =
       co_await context_.client.run_local(local, std::move(request), std::move(execute));
+  if (sql::find_needed_change(result.command.error)) {
+    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                             .message = "a concurrent schema change has invalidated one of this transaction",
+                             .hint = "Retry the transaction."});
+  }
   if (result.command.error) throw SqlException(*result.command.error);
   state_.local = std::move(local);
   state_.snapshot_index = result.commit_index;

@@ -1,4 +1,7 @@
 // The part of a Transaction that waits for stepped changes. See sql/long_changes/stepped_change.h.
+#include <map>
+#include <set>
+
 #include "node/interrupt.h"
 #include "node/step_support.h"
 #include "pgwire/session/transaction.h"
@@ -15,6 +18,8 @@ constexpr Duration kMaxPollInterval = milliseconds(100);
 constexpr Duration kRetryTimeout = milliseconds(60'000);
 // After it, the node's Maintenance or the master's timeout undoes the change.
 constexpr Duration kUndoTimeout = milliseconds(2000);
+// Each attempt of a command has another now(), and so may ask for another change of the same object.
+constexpr size_t kMaxVariantCount = 2;
 
 // Whether the rows have caused the error, which the transaction's own writes may then have corrected.
 bool is_data_error(const Error& error) {
@@ -28,6 +33,12 @@ void add_outcome(std::span<sql::Statement> statements, const sql::ChangeOptions:
     options->outcomes.push_back(outcome);
     sql::set_change_options(statement, *options);
   }
+}
+
+void remove_change_options(sql::Statement& statement) {
+  std::erase_if(statement.settings, [](const sql::SessionSetting& setting) {
+    return setting.name == sql::kChangeOptionsSetting;
+  });
 }
 
 // For the result of a statement that has had to do the work of a change itself.
@@ -67,9 +78,7 @@ void append_result(LocalRunResult& total, LocalRunResult later) {
 }  // namespace
 
 void Transaction::allow_stepped_changes(sql::Statement& statement) const {
-  std::erase_if(statement.settings, [](const sql::SessionSetting& setting) {
-    return setting.name == sql::kChangeOptionsSetting;
-  });
+  remove_change_options(statement);
   const std::optional<uint64_t> min_table_bytes = context_.settings.get_values().stepped_change_threshold;
   // A block that waits for a change must then repeat its statements on a newer snapshot.
   const bool is_repeatable = !state_.has_unrecorded_read && !state_.has_deferred_unrecorded_read &&
@@ -190,6 +199,7 @@ Task<> Transaction::wait_for_undos() {
 
 Task<node::WriteOutcome> Transaction::execute_write_with_changes(node::WriteRequest request) {
   const node::Interrupt interrupt = context_.client.make_interrupt(request.deadline);
+  std::map<std::pair<std::string, std::string>, std::set<int64_t>> variant_ids;  // By table and subject.
   for (bool has_forgone_steps = false;;) {
     node::WriteOutcome written = co_await context_.client.execute_write(request);
     std::optional<sql::NeededChange> needed = sql::find_needed_change(written.result.error);
@@ -202,7 +212,12 @@ Task<node::WriteOutcome> Transaction::execute_write_with_changes(node::WriteRequ
                                  .message = "a schema change of the transaction must be prepared again",
                                  .hint = "Retry the transaction."});
       }
-      if (const auto outcome = co_await run_change(std::move(*needed), interrupt)) {
+      std::set<int64_t>& ids = variant_ids[{needed->request.table, needed->request.subject}];
+      ids.insert(needed->request.compute_id());
+      if (ids.size() > kMaxVariantCount) {
+        std::ranges::for_each(request.command.statements, remove_change_options);
+        has_forgone_steps = true;
+      } else if (const auto outcome = co_await run_change(std::move(*needed), interrupt)) {
         add_outcome(request.command.statements, *outcome);
         has_forgone_steps |= !outcome->error;
       }
@@ -233,6 +248,11 @@ Task<LocalRunResult> Transaction::run_locally_with_changes(LocalRun run) {
       if (state_.savepoints.empty()) state_.local.reset();
       const auto outcome = co_await run_change(std::move(*needed), interrupt);
       const size_t finished_count = total.command.statements.size();
+      if (outcome && !outcome->error) {
+        // An earlier statement may have claimed the same change, which is now undone.
+        add_outcome(state_.executed, *outcome);
+        add_outcome(total.executed_statements, *outcome);
+      }
       LocalRun replay = make_restart_run();
       if (!state_.executed.empty()) replay.statements = state_.executed;
       std::copy_n(total.executed_statements.begin(), finished_count, std::back_inserter(replay.statements));

@@ -9,6 +9,7 @@
 #include "sql/direct/btree_cursor.h"
 #include "sql/long_changes/entry_sorter.h"
 #include "sql/long_changes/garbage.h"
+#include "sql/long_changes/row_tracker.h"
 #include "sql/schema/relation_size.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/nondeterministic_error.h"
@@ -27,6 +28,8 @@ constexpr size_t kMaxViewCount = 64;
 struct IndexSpecification {
   bool is_unique = false;
   std::string body;
+  std::vector<std::string> columns;  // Those that `body` names.
+  std::string identities;            // From describe_tracked_columns.
 };
 
 // SteppedChange::state.
@@ -194,7 +197,7 @@ class EntryInserter {
  public:
   EntryInserter(TransactionContext& context, const SteppedChange& change)
       : scan_(context.connection, get_built_index_name(change)) {
-    const auto [is_unique, body] = decode<IndexSpecification>(change.request.definition);
+    const auto [is_unique, body, columns, identities] = decode<IndexSpecification>(change.request.definition);
     if (is_unique) {
       const IndexDefinition definition = parse_index_body(body);
       unique_field_count_ = definition.keys.size();
@@ -247,7 +250,8 @@ class EntryInserter {
 
 class IndexBuildHandler final : public ChangeHandler {
   void begin_change(TransactionContext& context, SteppedChange& change) const override {
-    const auto [is_unique, body] = decode<IndexSpecification>(change.request.definition);
+    const auto [is_unique, body, columns, identities] = decode<IndexSpecification>(change.request.definition);
+    check_same_description(describe_tracked_columns(context, change.request.table, columns), identities);
     for (const std::string& name : {get_built_index_name(change), get_tombstones_name(change)}) {
       context.connection.run_query(fmt::format("CREATE {}INDEX {} ON {} {}", is_unique ? "UNIQUE " : "",
                                                quote_identifier(name), quote_identifier(change.request.table),
@@ -351,9 +355,14 @@ const ChangeHandler& get_index_build_handler() {
   return kHandler;
 }
 
-ChangeRequest make_index_request(const std::string& table, const std::string& name, bool is_unique,
+ChangeRequest make_index_request(TransactionContext& context, const std::string& table, const std::string& name, bool is_unique,
                                  std::string_view body) {
-  return {ChangeKind::kIndex, table, name, encode(IndexSpecification{is_unique, std::string(body)})};
+  IndexSpecification specification{is_unique, std::string(body)};
+  for (const Row& column : run_pragma(context.connection, "table_xinfo", table)) {
+    if (has_name(body, get_text(column[1]))) specification.columns.push_back(get_text(column[1]));
+  }
+  specification.identities = describe_tracked_columns(context, table, specification.columns);
+  return {ChangeKind::kIndex, table, name, encode(specification)};
 }
 
 // A writer's duplicate is reported with the part behind the space.

@@ -1,3 +1,5 @@
+#include "dialect/signatures/volatility.h"
+#include "dialect/syntax/table_names.h"
 #include "sql/long_changes/row_tracker.h"
 
 #include <fmt/ranges.h>
@@ -104,6 +106,18 @@ std::string describe_tracked_columns(TransactionContext& context, const std::str
     description += fmt::format(" {}", column != nullptr ? column->oid : 0);
   }
   return description;
+}
+
+bool needs_session(std::string_view translation) {
+  return has_token(translation, [](const Token& token, const Token& next) {
+    if (!token.is_identifier() || !next.is("(")) return false;
+    const std::string name = to_lower(unquote_token(token));
+    std::string_view bare_name = name;
+    consume_prefix(bare_name, "quorate_");
+    return Token{.text = bare_name}.is_any(
+               {"nextval", "currval", "lastval", "current_user", "current_setting"}) ||
+           bare_name.starts_with("pg_") || get_function_volatility(name) == Volatility::kEffect;
+  });
 }
 
 std::string hash_description(std::string_view description) {

@@ -47,6 +47,9 @@ void drain_recorded_rows(ChangeDriver& driver, const std::string& phase);
 std::string describe_tracked_columns(TransactionContext& context, const std::string& table,
                                      std::span<const std::string> columns);
 
+// Whether `translation` needs the session of its statement, or has an effect that outlasts a failed change.
+bool needs_session(std::string_view translation);
+
 // For ChangeHandler::describe_dependencies. It names no column, so undo_table_changes for one column spares
 // it.
 std::string hash_description(std::string_view description);

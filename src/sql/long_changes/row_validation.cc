@@ -168,6 +168,7 @@ bool try_claim_validation(TransactionContext& context, const RowRule& rule, cons
                               std::string(context.time_zone), describe_rule(context, rule)};
   // In a trigger, these names would hide the changed row.
   if (validation.key.empty() || Token{.text = rule.row_name}.is_any({"new", "old"})) return false;
+  if (needs_session(rule.violation)) return false;
   const std::optional<SteppedChange> change = claim_change(
       context, {ChangeKind::kConstraint, rule.table, rule.name, encode(validation), rule.parent});
   if (!change) return false;

@@ -75,6 +75,7 @@ class TypeChange {
     const bool keeps_rows = is_plain_conversion(expression, column_.name, type) &&
                             keeps_stored_values(old_type, new_type) &&
                             equals_ignoring_case(column.collation_sql, new_column.collation_sql);
+    if (!keeps_rows && !expression.empty()) check_single_value(expression);
     const std::vector<SchemaObject> indexes = list_affected_indexes(keeps_rows);
     if (!keeps_rows) std::ranges::for_each(indexes, [&](const SchemaObject& index) { drop_index(index); });
     const std::vector<StoredConstraint> checks = extract_checks(table);
@@ -100,6 +101,14 @@ class TypeChange {
   }
 
  private:
+  // In the select list of the copy, a set-returning function would delete or repeat rows, and a window function
+  // would see only those of one step. A condition refuses both.
+  void check_single_value(std::string_view expression) const {
+    translate_generated_definition(
+        context_, fmt::format("SELECT 1 FROM {} WHERE ({}\n) IS NULL",
+                              split_stored_name(context_.schema, table_.name).format_text(), expression));
+  }
+
   std::vector<SchemaObject> list_triggers() const {
     std::vector<SchemaObject> objects = list_column_users(context_, table_.name, column_.name);
     if (const auto view = std::ranges::find(objects, "view", &SchemaObject::type); view != objects.end()) {

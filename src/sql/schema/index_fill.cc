@@ -103,7 +103,7 @@ std::optional<ChangeRequest> make_request(TransactionContext& context, const std
   const std::string sql = get_text(row[1]);
   if (table.starts_with(kInternalPrefix) || !find_change_options(context.settings)) return std::nullopt;
   if (!sql.empty()) {
-    return make_index_request(table, index, sql.starts_with("CREATE UNIQUE"),
+    return make_index_request(context, table, index, sql.starts_with("CREATE UNIQUE"),
                               replace_added_columns(context, table, index, get_index_body(sql)));
   }
   const std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
@@ -112,7 +112,7 @@ std::optional<ChangeRequest> make_request(TransactionContext& context, const std
                                   [](const Row& field) { return field[1] != Value(int64_t{0}); }))
     return std::nullopt;
   return make_index_request(
-      table, split_stored_name(context.schema, table).get_sibling_name(key->name),
+      context, table, split_stored_name(context.schema, table).get_sibling_name(key->name),
       /*is_unique=*/true,
       replace_added_columns(context, table, index, format_constraint_body(connection, index, *key)));
 }

@@ -1,6 +1,7 @@
 #include "sql/schema/table_constraints.h"
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/domains.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
@@ -140,6 +141,7 @@ void validate_constraint(TransactionContext& context, const std::string& table,
                                      quote_for_message(table))};
   error.table = split_stored_name(context.schema, table).name;
   error.constraint = constraint.name;
+  if (is_hidden_check(constraint.name)) error = make_domain_violation(constraint.name);
   validate_rows(context, make_constraint_rule(context.schema, table, constraint), error);
 }
 

@@ -3,9 +3,9 @@
 #include <fmt/ranges.h>
 
 #include "base/limits.h"
+#include "base/sqlstate.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/scope.h"
-#include "dialect/signatures/volatility.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/long_changes/change_claims.h"
 #include "sql/long_changes/garbage.h"
@@ -81,17 +81,12 @@ void drop_source(TransactionContext& context, const std::string& table, const st
   context.rows.clear_layouts();
 }
 
-// Whether `translation` needs the session of its statement, or has an effect that outlasts a failed change.
-bool needs_session(std::string_view translation) {
-  return has_token(translation, [](const Token& token, const Token& next) {
-    if (!token.is_identifier() || !next.is("(")) return false;
-    const std::string name = to_lower(unquote_token(token));
-    std::string_view bare_name = name;
-    consume_prefix(bare_name, "quorate_");
-    return Token{.text = bare_name}.is_any(
-               {"nextval", "currval", "lastval", "current_user", "current_setting"}) ||
-           bare_name.starts_with("pg_") || get_function_volatility(name) == Volatility::kEffect;
-  });
+// The tables and views that `copy` reads besides its source.
+std::set<std::string> list_other_sources(SchemaCache& schema, const RowCopy& copy) {
+  const std::string text = copy.format_insert("target", std::string(kInternalPrefix));
+  std::set<std::string> names = list_source_names(text);
+  std::erase_if(names, [&](const std::string& name) { return schema.find_table(name) == nullptr; });
+  return names;
 }
 
 }  // namespace
@@ -120,7 +115,11 @@ void TableRewrite::finish() {
   const ShadowTable shadow = make_shadow_table(table);
   std::vector<std::string> changed_columns;
   for (const auto& [column, expression] : expressions_) changed_columns.push_back(column);
-  if (!can_copy_in_steps(table, shadow) ||
+  const std::set<std::string> other_sources = list_other_sources(context_.schema, shadow.copy);
+  if (other_sources.contains(to_lower(name)))
+    throw SqlException(sqlstate::kFeatureNotSupported, "USING cannot query the table that it converts");
+  // The steps would read another table at many times, and without the writes of this transaction.
+  if (!other_sources.empty() || !can_copy_in_steps(table, shadow) ||
       !try_claim_shadow_table(context_, name, source_->name, fmt::to_string(fmt::join(changed_columns, ", ")),
                               shadow))
     copy_rows(table, shadow.copy);
