@@ -114,6 +114,7 @@ void TableRewrite::finish() {
   StoredTable table = load_stored_table(context_, name);
   const ShadowTable shadow = make_shadow_table(table);
   std::vector<std::string> changed_columns;
+  changed_columns.reserve(expressions_.size());
   for (const auto& [column, expression] : expressions_) changed_columns.push_back(column);
   const std::set<std::string> other_sources = list_other_sources(context_.schema, shadow.copy);
   if (other_sources.contains(to_lower(name)))
