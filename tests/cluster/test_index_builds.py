@@ -315,7 +315,9 @@ def test_duplicates_of_a_replaced_column_or_table_do_not_fail_an_index(node):
 
 
 def test_one_query_adds_a_column_with_the_time_and_indexes_it(node):
-    run_in_steps(node, "SET statement_timeout = '30s'; ALTER TABLE items ADD created_at TIMESTAMPTZ DEFAULT now();"
+    run_in_steps(node, "SET statement_timeout = '30s';"
+                       "ALTER TABLE items ADD created_at TIMESTAMPTZ DEFAULT now();"
                        "CREATE INDEX by_time ON items (created_at)")
     assert node.query("SELECT count(*) FROM items INDEXED BY by_time "
                       "WHERE created_at = (SELECT created_at FROM items WHERE id = 1)") == [(ROW_COUNT,)]
+    node.query("DROP INDEX by_time")  # The SQLite of check_files cannot compute the column of earlier rows.

@@ -193,9 +193,10 @@ def test_conversion_reads_the_uncommitted_rows_of_another_table(node):
                "CREATE FUNCTION find_name(k INTEGER) RETURNS TEXT STABLE "
                "RETURN (SELECT name FROM names WHERE id = k)")
     for column, expression in [("owner_id", "find_name(owner_id)"),
-                               ("amount", "(SELECT name FROM all_names WHERE all_names.id = amount % 100)")]:
+                               ("amount", "(SELECT name FROM all_names n WHERE n.id = amount % 100)")]:
         run_in_steps(node, "INSERT INTO names SELECT id, 'owner' FROM owners;"
-                           f"ALTER TABLE items ALTER {column} TYPE TEXT USING {expression}; DELETE FROM names")
+                           f"ALTER TABLE items ALTER {column} TYPE TEXT USING {expression};"
+                           "DELETE FROM names")
         assert node.query(f"SELECT DISTINCT {column} FROM items") == [("owner",)]
 
 

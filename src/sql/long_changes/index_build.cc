@@ -355,8 +355,8 @@ const ChangeHandler& get_index_build_handler() {
   return kHandler;
 }
 
-ChangeRequest make_index_request(TransactionContext& context, const std::string& table, const std::string& name, bool is_unique,
-                                 std::string_view body) {
+ChangeRequest make_index_request(TransactionContext& context, const std::string& table,
+                                 const std::string& name, bool is_unique, std::string_view body) {
   IndexSpecification specification{is_unique, std::string(body)};
   for (const Row& column : run_pragma(context.connection, "table_xinfo", table)) {
     if (has_name(body, get_text(column[1]))) specification.columns.push_back(get_text(column[1]));

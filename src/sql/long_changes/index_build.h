@@ -13,8 +13,8 @@ namespace quorate::sql {
 const ChangeHandler& get_index_build_handler();
 
 // `body` is the part of CREATE INDEX from the key on, in SQLite's dialect.
-ChangeRequest make_index_request(TransactionContext& context, const std::string& table, const std::string& name, bool is_unique,
-                                 std::string_view body);
+ChangeRequest make_index_request(TransactionContext& context, const std::string& table,
+                                 const std::string& name, bool is_unique, std::string_view body);
 
 // The index that holds the entries of a ready change. ChangeHandler::undo_change drops it.
 std::string get_built_index_name(const SteppedChange& change);

@@ -1,5 +1,3 @@
-#include "dialect/signatures/volatility.h"
-#include "dialect/syntax/table_names.h"
 #include "sql/long_changes/row_tracker.h"
 
 #include <fmt/ranges.h>
@@ -7,6 +5,8 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
+#include "dialect/signatures/volatility.h"
+#include "dialect/syntax/table_names.h"
 #include "sql/long_changes/garbage.h"
 #include "sql/schema/relation_size.h"
 #include "sql/schema/table_storage.h"

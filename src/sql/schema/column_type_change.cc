@@ -101,8 +101,8 @@ class TypeChange {
   }
 
  private:
-  // In the select list of the copy, a set-returning function would delete or repeat rows, and a window function
-  // would see only those of one step. A condition refuses both.
+  // In the select list of the copy, a set-returning function would delete or repeat rows, and a window
+  // function would see only those of one step. A condition refuses both.
   void check_single_value(std::string_view expression) const {
     translate_generated_definition(
         context_, fmt::format("SELECT 1 FROM {} WHERE ({}\n) IS NULL",
