@@ -29,7 +29,7 @@ bool is_node_function(const Token& name) {
   return name.text.starts_with("quorate_") || std::ranges::any_of(sql::get_scalar_functions(), has_name) ||
          std::ranges::any_of(sql::get_aggregate_functions(), has_name) ||
          name.is_any({"now", "gen_random_uuid", "current_user", "fail", "enqueue", "enqueue_unique",
-                      "job_state", "retry_job", "delete_job"});
+                      "job_state", "retry_job", "delete_job", "nextval", "setval", "currval", "lastval"});
 }
 
 // SQLite's substr counts a start below 1 from the end, and takes a negative length. `index` is that of the

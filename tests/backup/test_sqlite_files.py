@@ -134,6 +134,19 @@ def test_import_refuses_other_files(tmp_path):
                                                "--output", tmp_path / "backup", expected_exit_code=1)
 
 
+def test_export_omits_a_default_that_calls_a_sequence_function(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("""
+        CREATE SEQUENCE tickets;
+        CREATE TABLE t (ticket BIGINT DEFAULT nextval('tickets'), copy BIGINT DEFAULT currval('tickets'), n INT);
+        INSERT INTO t (n) VALUES (1)""")
+    path = tmp_path / "app.sqlite"
+    assert 'table "t" loses the DEFAULT' in deployment.run_command("export", "--output", path)
+    assert run_shell(path, "INSERT INTO t (n) VALUES (2); SELECT * FROM t") == "1|1|1\n||2\n"
+    run_quorate("import", "--input", path, "--output", tmp_path / "backup")
+
+
 def test_sqlite_shell_reads_and_writes_an_export(deploy, tmp_path):
     deployment = deploy()
     deployment.start_nodes()

@@ -29,7 +29,8 @@ SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + "
     CREATE SEQUENCE tickets INCREMENT 10 MINVALUE 0 MAXVALUE 9999 CYCLE;
     CREATE TABLE visits (id UUID DEFAULT uuid_generate_v4(), address INET UNIQUE NULLS NOT DISTINCT,
                          moods mood[] DEFAULT '{sad}', name TEXT COLLATE "sv-x-icu",
-                         ticket INT DEFAULT nextval('tickets') UNIQUE DEFERRABLE CHECK (gross(ticket) >= 0));
+                         ticket INT DEFAULT nextval('tickets') UNIQUE DEFERRABLE CHECK (gross(ticket) >= 0),
+                         ticket_copy INT DEFAULT currval('tickets'));
     INSERT INTO visits (address) VALUES ('10.0.0.1'), (NULL);
     CREATE ROLE clerk; GRANT USAGE ON SCHEMA audit TO clerk; GRANT SELECT, UPDATE ON users TO clerk;
     GRANT SELECT ON audit.events TO PUBLIC; GRANT USAGE ON tickets TO clerk;

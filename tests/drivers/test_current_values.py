@@ -45,3 +45,10 @@ def test_retry_leaves_no_value_of_another_statement(session, unique_name):
         session.execute(statement)
     with expect_sqlstate("55000"):
         session.execute("SELECT lastval()")
+
+
+def test_discard_sequences_clears_the_values(session, unique_name):
+    session.execute(f"INSERT INTO {unique_name} DEFAULT VALUES")
+    session.execute("DISCARD SEQUENCES")
+    with expect_sqlstate("55000"):
+        session.execute("SELECT lastval()")

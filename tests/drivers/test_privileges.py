@@ -221,3 +221,9 @@ def test_internal_names_reveal_no_revoked_value(connection, table, user):
     for statement in [f"SELECT rowid FROM {table}_keys", f'TABLE "{table}_copy (query)"',
                       f"SELECT (1, '') IN {table}_keys", f"REFRESH MATERIALIZED VIEW {table}_copy"]:
         assert not is_allowed(user, statement), statement
+    for tables in [f"({table}_keys k CROSS JOIN (SELECT 1) a) k",
+                   f"(SELECT 'x' AS n) a, LATERAL (SELECT name FROM {table}_keys k WHERE name <> n) k"]:
+        assert is_allowed(user, f"SELECT name FROM {tables}")
+        for value in ["rowid", "k.oid", "k.'rowid'", "(SELECT _rowid_)"]:
+            assert not is_allowed(user, f"SELECT {value} FROM {tables}"), (value, tables)
+    assert not is_allowed(user, f"SELECT 1 FROM (SELECT 1) a JOIN (SELECT 1) b ON rowid = 1, {table}_keys")

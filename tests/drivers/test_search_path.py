@@ -15,9 +15,10 @@ DEFINITIONS = """
     CREATE VIEW v AS SELECT a.b FROM a JOIN b USING (id);
     CREATE FUNCTION f() RETURNS INT LANGUAGE sql AS 'SELECT max(id) FROM a';
     CREATE FUNCTION g() RETURNS INT LANGUAGE sql SET search_path = public AS 'SELECT f() + max(id) FROM b';
+    CREATE FUNCTION h() RETURNS INT LANGUAGE sql RETURN f();
     INSERT INTO a (id) VALUES ({1}); INSERT INTO b (id) SELECT id FROM a"""
 STATEMENTS = [
-    "SELECT f()", "SELECT public.f(), public.g()", "SELECT * FROM public.f()",
+    "SELECT f()", "SELECT public.f(), public.g()", "SELECT * FROM public.f()", "SELECT public.h()",
     "SELECT * FROM a, b", "TABLE v", "SELECT a.b FROM ONLY a LEFT JOIN (b CROSS JOIN v) ON true",
     "SELECT extract(year FROM a), a IS DISTINCT FROM a, id IN (SELECT id FROM a) FROM b ORDER BY id, a",
     "SELECT substring(b FROM 1), position(b IN b), (SELECT max(id) FROM b) FROM a FOR UPDATE OF a",

@@ -51,7 +51,7 @@ std::string remove_public_schema(std::string_view expression) {
     if (token.is("public") && cursor.get_token(index + 1).is(".") &&
         (cursor.get_token(index - 1).is("::") || cursor.get_token(index + 3).is("(")))
       edits.push_back({{index, index + 2}, ""});
-    if (cursor.get_token(index - 2).is("nextval") && token.text.starts_with("'public."))
+    if (cursor.get_token(index - 2).is_any({"nextval", "currval"}) && token.text.starts_with("'public."))
       edits.push_back({{index, index + 1}, "'" + std::string(split_once(token.text, '.').second)});
   }
   return apply_text_edits(cursor, edits);
@@ -124,8 +124,8 @@ std::string format_default(Schema& schema, std::string_view source, const Declar
     return first.is_any({"TRUE", "FALSE"}) ? to_lower(text) : to_upper(text);
   if (token_count == 3 && first.kind == TokenKind::kWord && cursor.get_token(1).is("("))
     return to_lower(text);
-  if (token_count == 4 && first.is("nextval") && cursor.get_token(2).kind == TokenKind::kString)
-    return fmt::format("nextval({}::regclass)", cursor.get_token(2).text);
+  if (token_count == 4 && first.is_any({"nextval", "currval"}) && cursor.get_token(2).kind == TokenKind::kString)
+    return fmt::format("{}({}::regclass)", to_lower(first.text), cursor.get_token(2).text);
   return enclose_expression(text);
 }
 
@@ -141,7 +141,7 @@ std::string qualify_default(const Catalog& catalog, const std::string& text) {
   std::ranges::transform(catalog.get_domains(), std::back_inserter(types), &CatalogDomain::entry);
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
-    if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is("nextval")) {
+    if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is_any({"nextval", "currval"})) {
       if (const CatalogRelation* sequence = catalog.find_relation(parse_relation_name(unquote_token(token))))
         edits.push_back({{index, index + 1}, quote_literal(sequence->name.format_text(true))});
     } else if (token.is_identifier() && cursor.get_token(index + 1).is("(") &&

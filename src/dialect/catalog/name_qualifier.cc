@@ -131,8 +131,23 @@ NameQualifier::Path NameQualifier::parse_path(const TextWithPath& statement) {
 
 std::string NameQualifier::qualify_body(const SqlFunction& function, const TextWithPath& caller) {
   const std::string_view path = function.search_path ? *function.search_path : caller.path;
-  if (!function.has_string_body || path.empty()) return function.query;
-  return qualify_names({function.query, caller.temporary_schema, path});
+  if (path.empty()) return function.query;
+  const TextWithPath body{function.query, caller.temporary_schema, path};
+  if (function.has_string_body) return qualify_names(body);
+  // Its own names are bound, but the bodies of the functions that it calls follow the path.
+  const TokenCursor cursor(function.query);
+  std::vector<TextEdit> edits;
+  for (const auto& [index, role, has_schema] : list_object_positions(cursor)) {
+    const Token& token = cursor.get_token(index);
+    if (role == NameRole::kFunction && !has_schema && has_object(role, fold_identifier(token)))
+      edits.push_back({{index, index + 1}, fmt::format("{}.{}", kPublicSchema, token.text)});
+  }
+  const std::string bound_text = apply_text_edits(cursor, std::exchange(edits, {}));
+  const TokenCursor bound_cursor(bound_text);
+  mark_function_calls(body, bound_cursor, edits);
+  std::string text = apply_text_edits(bound_cursor, edits);
+  check_stored_calls(body, text);
+  return text;
 }
 
 const NameQualifier::DependentFunctions& NameQualifier::get_dependent_functions(

@@ -8,6 +8,7 @@
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/view_summary.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -81,6 +82,18 @@ bool is_recursive_reference(const std::string& name, const Scope& scope) {
   const auto entry = scope.common_tables.find(to_lower(name));
   if (entry != scope.common_tables.end()) return entry->second.is_resolving && entry->second.columns;
   return scope.parent != nullptr && is_recursive_reference(name, *scope.parent);
+}
+
+// SQLite resolves the names of a rowid itself, and also finds tables that are not in the reference's scope: later
+// ones, and those inside an inlined subquery or a join with an alias. So any such name in the statement counts.
+bool may_read_rowid(const Table& table, const TokenCursor& cursor) {
+  return std::ranges::any_of(std::array{"rowid", "_rowid_", "oid"}, [&](const char* name) {
+    return find_by_name(table.columns, name) == nullptr &&
+           has_token(cursor.get_text(), [&](const Token& token, const Token& next) {
+             return (token.is_identifier() && equals_ignoring_case(unquote_token(token), name)) ||
+                    (token.is(".") && equals_ignoring_case(unquote_token(next), name));
+           });
+  });
 }
 
 // The one source that an alias makes of a join's.
@@ -297,6 +310,11 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
   const Volatility volatility = find_volatility(definition.view_sql, context_.schema);
   record_volatile_call(volatility, table.name_range.begin, scope);
   ResolvedColumns columns = get_columns(definition);
+  if (definition.has_column_grants && may_read_rowid(definition, cursor_)) {
+    for (const ResolvedColumn& column : columns) {
+      if (column.is_key) context_.accesses.push_back(column.access.value());
+    }
+  }
   for (ResolvedColumn& column : columns) column.is_beside_effect = volatility == Volatility::kEffect;
   return columns;
 }
@@ -305,8 +323,10 @@ void Resolver::check_populated(const Table& table) {
   std::vector<const Table*> tables = list_read_tables(table.view_sql, context_.schema);
   tables.push_back(&table);
   const auto empty = std::ranges::find(tables, false, &Table::is_populated);
-  if (empty == tables.end() || cursor_.get_token(cursor_.get_token_count() - 2).is("NO"))
-    return;  // WITH NO DATA
+  const uint32_t end = cursor_.get_token_count();
+  const bool reads_no_data = cursor_.get_token(end - 3).is("WITH") && cursor_.get_token(end - 2).is("NO") &&
+                             cursor_.get_token(end - 1).is("DATA");
+  if (empty == tables.end() || reads_no_data) return;
   throw SqlException(Error{.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
                            .message = fmt::format("materialized view {} has not been populated",
                                                   quote_for_message((*empty)->name)),

@@ -30,6 +30,25 @@ std::string find_presence_test(std::span<const Source> sources) {
   return "";
 }
 
+// Whether the translated expression `sql` calls a function, which may raise an error.
+bool has_function_call(std::string_view sql) {
+  return has_token(sql, [](const Token& token, const Token& next) {
+    return token.is_identifier() && next.is("(") && !token.is_any({"coalesce", "CAST", "IN"});
+  });
+}
+
+bool has_condition_outside(const TokenCursor& cursor, TokenRange range) {
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    const bool is_constant =
+        cursor.get_token(index + 1).is("TRUE") && !cursor.get_token(index + 2).is_any({"AND", "OR", "="});
+    if ((index < range.begin || index >= range.end) && !is_constant &&
+        token.is_any({"WHERE", "HAVING", "ON", "USING", "NATURAL"}))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<Resolver::InlinedQuery> Resolver::split_plain_query(const Query& query,
@@ -45,6 +64,8 @@ std::optional<Resolver::InlinedQuery> Resolver::split_plain_query(const Query& q
   InlinedQuery parts{.tables = rewriter_.render_range({block.source_range.begin + 1, block.from_end})};
   if (!block.conditions.empty()) parts.condition = rewriter_.render_range(block.conditions.front().range);
   for (const Source& source : *result.inlined_sources) parts.table_names.push_back(source.get_sql_name());
+  const bool may_follow_outer_condition = (!parts.condition.empty() || parts.table_names.size() > 1) &&
+                                          (is_view_ || has_condition_outside(cursor_, query.range));
   for (const OutputColumn& output : result.parts.front().outputs) {
     const Expression& value = *output.expression;
     const std::string sql = rewriter_.render_range(value.range);
@@ -56,6 +77,8 @@ std::optional<Resolver::InlinedQuery> Resolver::split_plain_query(const Query& q
         value.kind == ExpressionKind::kColumn && is_column_of(*result.inlined_sources, value.identity);
     const bool needs_test = !is_plain && (has_outer_join || !reads_inner_table);
     if (needs_test && presence_test.empty()) return std::nullopt;
+    // SQLite would evaluate the value in an outer condition before the subquery's own condition excludes the row.
+    if (!is_plain && may_follow_outer_condition && has_function_call(sql)) return std::nullopt;
     parts.values.push_back(needs_test ? fmt::format("iif({}, {}, NULL)", presence_test, sql)
                                       : "(" + sql + ")");
   }

@@ -461,6 +461,8 @@ void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
     context_.pipeline.get_drawn_values() = {};
     context_.locks.release(context_.locks.drop_session_locks());
     context_.drop_temporary_schema();
+  } else if (name == "sequences") {
+    context_.pipeline.get_drawn_values() = {};
   } else if (name == "temp" && !context_.temporary_schema.empty()) {
     if (transaction_.is_open())
       throw SqlException(sqlstate::kFeatureNotSupported,

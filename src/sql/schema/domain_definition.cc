@@ -107,7 +107,10 @@ std::vector<TypedColumn> list_typed_columns(TransactionContext& context, TokenCu
     std::string text = format_written_type(
         context.schema,
         find_user_type(context.schema, column.domain->name, cursor.peek_token().is_any({"[", "ARRAY"})));
-    skip_terms_until(cursor, {",", "DEFAULT", "GENERATED"});
+    do {
+      skip_terms_until(cursor, {",", "DEFAULT", "GENERATED"});
+    } while (cursor.get_token(cursor.get_index() - 1).is("SET") &&
+             cursor.accept_token("DEFAULT"));  // The action of a foreign key.
     if (is_new && column.domain->has_property(property::kDomainDefault) &&
         !cursor.peek_token().is_any({"DEFAULT", "GENERATED"}))
       text += " DEFAULT " + column.domain->get_property(property::kDomainDefault);

@@ -1,4 +1,6 @@
 -- expect: answer
+CREATE TABLE v (owner_id INT, value TEXT); INSERT INTO v VALUES (1, 'a'), (1, '7'); SELECT n FROM users u, LATERAL (SELECT value::int AS n FROM v WHERE owner_id <= u.id AND value <> 'a') l WHERE n > 0;
+CREATE TABLE v (owner_id INT, value INT); INSERT INTO v VALUES (1, 0), (1, 2); CREATE VIEW ratios AS SELECT n FROM users u, LATERAL (SELECT 10 / value AS n FROM v WHERE owner_id <= u.id AND value <> 0) l; SELECT n FROM ratios WHERE n > 0;
 SELECT u.id, total FROM users u JOIN LATERAL (SELECT user_id, u.budget + amount AS total FROM expenses) e ON e.user_id = u.id;
 SELECT * FROM users u, LATERAL (SELECT *, u.id, 1 AS one FROM reports WHERE user_id = u.id) r;
 SELECT * FROM users u LEFT JOIN LATERAL (SELECT title, u.email, 1 AS one, coalesce(title, '-') FROM reports u2 WHERE user_id = u.id OR user_id IS NULL) r ON one = 1 OR false;
