@@ -9,6 +9,7 @@ About 1,100 handwritten statements were sent to PostgreSQL 18 and to a cluster. 
 | A column with `ON DELETE SET DEFAULT` lost its domain's default. | The action's keyword counted as the column's own default. |
 | A function with a `RETURN` body called one with a string body under the default path. | Only string bodies passed the path on. |
 | `SELECT … ORDER BY no DESC` read an unpopulated materialized view. | The test for `WITH NO DATA` looked at one token. |
+| `ADD COLUMN … UNIQUE` gave 42703 after another `ADD COLUMN` of its transaction. | The index was filled before the column had its catalog entry. |
 | `DISCARD SEQUENCES` kept `lastval`. | Only `DISCARD ALL` cleared it. |
 
 Seen and not changed:

@@ -124,7 +124,8 @@ std::string format_default(Schema& schema, std::string_view source, const Declar
     return first.is_any({"TRUE", "FALSE"}) ? to_lower(text) : to_upper(text);
   if (token_count == 3 && first.kind == TokenKind::kWord && cursor.get_token(1).is("("))
     return to_lower(text);
-  if (token_count == 4 && first.is_any({"nextval", "currval"}) && cursor.get_token(2).kind == TokenKind::kString)
+  if (token_count == 4 && first.is_any({"nextval", "currval"}) &&
+      cursor.get_token(2).kind == TokenKind::kString)
     return fmt::format("{}({}::regclass)", to_lower(first.text), cursor.get_token(2).text);
   return enclose_expression(text);
 }

@@ -84,8 +84,9 @@ bool is_recursive_reference(const std::string& name, const Scope& scope) {
   return scope.parent != nullptr && is_recursive_reference(name, *scope.parent);
 }
 
-// SQLite resolves the names of a rowid itself, and also finds tables that are not in the reference's scope: later
-// ones, and those inside an inlined subquery or a join with an alias. So any such name in the statement counts.
+// SQLite resolves the names of a rowid itself, and also finds tables that are not in the reference's scope:
+// later ones, and those inside an inlined subquery or a join with an alias. So any such name in the statement
+// counts.
 bool may_read_rowid(const Table& table, const TokenCursor& cursor) {
   return std::ranges::any_of(std::array{"rowid", "_rowid_", "oid"}, [&](const char* name) {
     return find_by_name(table.columns, name) == nullptr &&

@@ -77,7 +77,8 @@ std::optional<Resolver::InlinedQuery> Resolver::split_plain_query(const Query& q
         value.kind == ExpressionKind::kColumn && is_column_of(*result.inlined_sources, value.identity);
     const bool needs_test = !is_plain && (has_outer_join || !reads_inner_table);
     if (needs_test && presence_test.empty()) return std::nullopt;
-    // SQLite would evaluate the value in an outer condition before the subquery's own condition excludes the row.
+    // SQLite would evaluate the value in an outer condition before the subquery's own condition excludes the
+    // row.
     if (!is_plain && may_follow_outer_condition && has_function_call(sql)) return std::nullopt;
     parts.values.push_back(needs_test ? fmt::format("iif({}, {}, NULL)", presence_test, sql)
                                       : "(" + sql + ")");

@@ -69,9 +69,11 @@ std::string replace_added_columns(TransactionContext& context, const std::string
     if (!cursor.accept_any({"(", ","})) break;
     const uint32_t begin = skip_terms_until(cursor, {",", ")"}).begin;
     const std::string column = get_text(field[0]);
-    if (column.empty() || !cursor.get_token(begin).is_identifier() ||
-        !uniform_oids.contains(get_column_entry(context, relation, column).oid))
-      continue;
+    if (column.empty() || !cursor.get_token(begin).is_identifier()) continue;
+    // A column that this statement adds has no entry yet.
+    const std::optional<CatalogEntry> entry =
+        context.schema.get_store().find_child(relation.oid, kColumn, column);
+    if (!entry || !uniform_oids.contains(entry->oid)) continue;
     // The query must not use `index`, which is still empty.
     const std::string source =
         run_pragma(context.connection, "index_info", table).empty()
