@@ -139,7 +139,8 @@ def test_export_omits_a_default_that_calls_a_sequence_function(deploy, tmp_path)
     deployment.start_nodes()
     deployment.nodes[0].query("""
         CREATE SEQUENCE tickets;
-        CREATE TABLE t (ticket BIGINT DEFAULT nextval('tickets'), copy BIGINT DEFAULT currval('tickets'), n INT);
+        CREATE TABLE t (ticket BIGINT DEFAULT nextval('tickets'), copy BIGINT DEFAULT currval('tickets'),
+                        n INT);
         INSERT INTO t (n) VALUES (1)""")
     path = tmp_path / "app.sqlite"
     assert 'table "t" loses the DEFAULT' in deployment.run_command("export", "--output", path)

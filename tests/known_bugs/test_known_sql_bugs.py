@@ -45,21 +45,24 @@ def test_lateral_subquery_in_a_parenthesized_join_reads_an_earlier_table(connect
 
 
 def test_join_condition_guards_a_computation_in_where(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} (id INT, n INT); INSERT INTO {unique_name} VALUES (1, 0), (1, 2)")
+    connection.execute(f"""CREATE TABLE {unique_name} (id INT, n INT);
+                           INSERT INTO {unique_name} VALUES (1, 0), (1, 2)""")
     assert connection.execute(f"""SELECT b.n FROM {unique_name} a JOIN {unique_name} b
         ON a.id = b.id AND b.n <> 0 WHERE 10 / b.n > 0""").fetchall() == [(2,), (2,)]
 
 
 def test_standard_function_body_follows_a_renamed_table(connection, unique_name):
     connection.execute("""
-        CREATE TABLE {0} AS SELECT 1 AS n; CREATE FUNCTION {0}_max() RETURNS INT RETURN (SELECT max(n) FROM {0});
+        CREATE TABLE {0} AS SELECT 1 AS n;
+        CREATE FUNCTION {0}_max() RETURNS INT RETURN (SELECT max(n) FROM {0});
         ALTER TABLE {0} RENAME TO {0}_old; CREATE TABLE {0} AS SELECT 2 AS n""".format(unique_name))
     assert connection.execute(f"SELECT {unique_name}_max()").fetchall() == [(1,)]
 
 
 def test_merge_needs_only_the_columns_that_it_names(cluster, connection, unique_name):
     connection.execute("""
-        CREATE TABLE {0} (id INT PRIMARY KEY, name TEXT, secret TEXT); CREATE TABLE {0}_copy (id INT, name TEXT);
+        CREATE TABLE {0} (id INT PRIMARY KEY, name TEXT, secret TEXT);
+        CREATE TABLE {0}_copy (id INT, name TEXT);
         CREATE ROLE {0} LOGIN PASSWORD 'secret';
         GRANT SELECT (id, name) ON {0} TO {0}; GRANT ALL ON {0}_copy TO {0}""".format(unique_name))
     with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
