@@ -128,3 +128,9 @@ of 16 MiB. a1 lost its quorum, and a write got 40003. The network thread was [co
 
 Two tests failed in an earlier run, passed in this one, and are unexplained: `test_follower_that_keeps_crashing_on_an_entry_takes_a_snapshot` (no snapshot in 240 s)
 and `test_follower_whose_temporary_file_fails_retries_the_command` (57P03 at login). It is also unexplained why `test_timeout_stops_slow_function_calls[many_calls]` took 990 s to pass.
+
+## The address sanitizer on the direct path and the new joins
+
+A build of aa02623e with the address and undefined-behavior sanitizers gave two kinds of report within 200 tests. `join-skips-failed-keys.patch` read the first table of a query that has none,
+and the direct path added a cursor offset to an operand of 2³¹ − 1 that was no cursor. Neither result was used. With both fixed, 899 tests of the differential, backup, driver and cluster suites passed with no report.
+The run was then stopped for lack of CPU time, early in the cluster suite.

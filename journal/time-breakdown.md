@@ -150,3 +150,35 @@ And do writes resume within 1 s of the loss of the master's site, now that the m
 Two attempts at 5cded3a4 answered neither question, because the hosts stole 50 to 66% of the CPU time of two or three nodes. They acknowledged 12,000 and 15,000 commands a second.
 I blamed the pacing of voters for the first. That was wrong: the starved node was the master, and nothing made it hand over. In the second the master did pause for its voters, 44 to 67% of the time.
 An overloaded master now hands over if much of its CPU time is stolen, and pacing costs at most a fifth. The next attempt asks the same, and whether the burst now lasts ten minutes with right answers.
+
+### Ten minutes, with right answers
+
+The build was main at 216d82e0 with that day's changes to pacing and snapshots, without profile-guided optimization. The hosts had older processors (Zen 3), and stole under 0.4 CPUs a node.
+
+**The burst is not held on these machines.** The cluster acknowledged about 34,000 of 40,000 commands a second, so the backlog reached the clients' timeout of 30 s after 275 s. The run took 637 s against a limit of 600,
+and abandoned 2.7 of 24 million commands. It is the first that has lasted: 5 GB of each disk stayed free, and all answers were right on all six nodes.
+The table covers 40 s near the start. The later samples were lost, because they exceeded the size that can be fetched.
+
+| | master b1 | median follower | last follower |
+| --- | --- | --- | --- |
+| the master's queue, ms: p50; p99 | 100; 1,000 | | |
+| from a batch's arrival to the vote | 2; 13 | 6.5; 100 | 10; 130 |
+| 8 CPUs: busy; stolen; idle | 6.0; 0.05; 1.8 | 4.4; 0.2; 3.1 | 4.4; 0.4; 3.1 |
+| CPUs of execution or replay: running; waiting for one | 2.3; 1.9 | 1.7; 0.2 | 1.7; 0.2 |
+| of the page loader | 0.6; 0.5 | 0.5; 0.2 | 0.5; 0.2 |
+| of the front end and the network thread | 0.8; 1.4 | 0.6; 0.8 | 0.6; 0.7 |
+| of `heap_reserve`, which touches new memory | 0.4 | 0.4 | 0.4 |
+| share of the time in which a worker waits for the disk | 31% | 0% | 0% |
+| disk: share of the time with a request; mean read, ms | 60%; 0.7 | 55%; 0.9 | 61%; 1.5 |
+
+- **The master is the limit now,** at 57 µs of execution an entry. Its threads wait for a CPU as long as they run, while 1.8 CPUs idle. The tunnel takes 0.7 of its CPUs.
+- **Commands still reach a worker before their pages.** About 200 reads a second block one, and it then holds its group.
+- **A follower's replay fell from 12 to 6.5 ms at p50,** on slower machines. The last one had the slowest disk and the most stolen time.
+
+At 28,000 a second, which these machines hold, a second in the master's site typically had a p50 of 30 to 45 ms and a p99 of 55 to 115. That run had two faults, and right answers.
+
+| fault at 28,000 a second | result | target |
+| --- | --- | --- |
+| the master's site is cut off | writes resume after about 1.3 s, and the backlog is gone after 6 s. The new master, in site c, then refuses 4 to 10% of site a's attempts with spare capacity | 1 s and 10 s |
+| that site returns, 600,000 entries behind | it catches up in 12 s. Meanwhile the cluster commits 18,000 to 26,000 entries a second, without any pause for voters. The cause is not known | |
+| SIGKILL of all nodes | writes resume 9.2 s after their start. The replays took 3 to 11 s, for 190,000 to 760,000 entries | 15 s |
