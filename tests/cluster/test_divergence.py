@@ -108,6 +108,7 @@ def test_command_that_no_node_can_reproduce_fails_alone(cluster):
 
 def test_successor_with_a_busy_worker_loses_no_escalation(deploy, tmp_path):
     deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(verify_interval="1000d")  # A pass would correct the row before the command reads it.
     master, successor, origin = deployment.nodes
     deployment.start_nodes()
     master.query(f"""CREATE TABLE accounts AS SELECT 'original' || '-value' AS value;

@@ -1,12 +1,16 @@
 """One slow command or job: unrelated commits go on, and it can be stopped while it waits for followers."""
 
 import contextlib
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
+import psycopg
 import pytest
 
 from support.announcements import ANNOUNCEMENTS, PREPARED, Announcer
+from support.disk_faults import DiskFaults
 from support.load import FailoverClient, Load, wait_for_jobs
 from support.processes import suspend_thread
 from support.sql import LARGE_SORT, expect_sqlstate
@@ -25,8 +29,15 @@ CREATE PROCEDURE ignore_blob(contents BLOB) AS $$ SELECT 1 $$;
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--memory-limit", "256MiB")
+def faults(tmp_path):
+    return DiskFaults(tmp_path / "faults")
+
+
+@pytest.fixture
+def cluster(start_cluster, faults):
+    with mock.patch.dict(os.environ, faults.environment):
+        cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a",
+                                "--memory-limit", "256MiB")
     cluster.wait_for_master_in("a").query(SCHEMA)
     return cluster
 
@@ -37,9 +48,9 @@ def master(cluster):
 
 
 @pytest.fixture
-def announcer(cluster, master):
+def announcer(cluster, master, faults):
     with ThreadPoolExecutor() as executor:
-        yield Announcer(cluster, master, executor)
+        yield Announcer(cluster, master, executor, faults)
 
 
 def make_report_call(connection):
@@ -94,14 +105,14 @@ def test_master_fails_between_announcement_and_entry(cluster, master, announcer)
     def call_report():
         return client.fetch_value("CALL write_report() WITH (request_id = %s)", "report")
 
-    with contextlib.closing(FailoverClient(announcer.followers, threading.Event())) as client:
+    with Load(cluster), contextlib.closing(FailoverClient(announcer.followers, threading.Event())) as client:
         with announcer.hold_work(call_report) as report:
             master.query("SELECT enqueue('write_report')")
             cluster.control("kill a1")
         assert report.result() == 0
-    cluster.control("start a1")
-    cluster.wait_for_master()
-    wait_for_jobs(master)
+        cluster.control("start a1")
+        cluster.wait_for_master()
+        wait_for_jobs(master)
     assert len(cluster.query_replicas("SELECT * FROM reports")) == 2
 
 
@@ -136,6 +147,16 @@ def test_restarted_follower_gets_the_announcement_again(cluster, master, announc
         wait_until(lambda: node.get_metric(PREPARED), "c1 has executed the job ahead of its entry")
 
 
+def test_announced_job_commits_once_after_all_followers_restart(cluster, master, announcer):
+    with announcer.hold_work(lambda: master.query("SELECT enqueue('write_report')")):
+        for node in announcer.followers:
+            cluster.control(f"kill {node.name}")
+    for node in announcer.followers:
+        cluster.control(f"start {node.name}")
+    wait_for_jobs(cluster.wait_for_master())
+    assert len(cluster.query_replicas("SELECT * FROM reports")) == 1
+
+
 def test_cancelled_command_does_not_commit_after_its_announcement(master, announcer):
     with master.connect() as connection, announcer.hold_work(make_report_call(connection)) as report:
         connection.cancel()
@@ -146,11 +167,17 @@ def test_cancelled_command_does_not_commit_after_its_announcement(master, announ
 
 
 def test_write_to_reserved_table_stops_at_its_timeout(master, announcer):
+    def try_get_definite_error():
+        """The error is 40003 if the failure does not commit in time, as on an overloaded machine."""
+        with pytest.raises(psycopg.Error) as error:
+            writer.execute("UPDATE accounts SET balance = 1")
+        assert error.value.sqlstate in ("57014", "40003")
+        return error.value.sqlstate == "57014"
+
     with master.connect() as connection, master.connect() as writer:
         with announcer.hold_work(make_report_call(connection)) as report:
             writer.execute("SET statement_timeout = 100")
-            with expect_sqlstate("57014", "40003"):
-                writer.execute("UPDATE accounts SET balance = 1")
+            wait_until(try_get_definite_error, "the write fails with 57014")
             writer.execute("RESET statement_timeout")
             writer.execute("INSERT INTO unrelated_rows VALUES (2)")
         report.result()

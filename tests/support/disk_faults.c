@@ -73,6 +73,9 @@ static int find_read_error(int descriptor, size_t byte_count, off_t offset) {
 
 ssize_t pread(int descriptor, void* buffer, size_t byte_count, off_t offset) {
   wait_while_hung("hung_read", "read", descriptor);
+  char name[32];
+  snprintf(name, sizeof name, "hung_read_%d", getpid());
+  wait_while_hung(name, name, descriptor);
   if (has_fault("slow_read", descriptor)) usleep(kSlowReadUs);
   const int error = find_read_error(descriptor, byte_count, offset);
   if (error == 0) return syscall(SYS_pread64, descriptor, buffer, byte_count, offset);

@@ -5,7 +5,7 @@ import errno
 import os
 import subprocess
 from pathlib import Path
-from typing import ContextManager, Iterator
+from typing import Callable, ContextManager, Iterator
 
 
 class DiskFaults:
@@ -33,6 +33,16 @@ class DiskFaults:
     def hang_calls(self, operation: str, pattern: str = "*", thread_name: str = "*") -> ContextManager[None]:
         """operation is "flush" or "read", which includes the reads of io_uring."""
         return self._enable_fault(f"hung_{operation}", f"{thread_name}:{pattern}")
+
+    @contextlib.contextmanager
+    def hang_process_reads(self, process_id: int, pattern: str,
+                           thread_name: str) -> Iterator[Callable[[], bool]]:
+        """Hangs the synchronous reads of one process. Yields a function that returns whether one has hung."""
+        name = f"hung_read_{process_id}"
+        marker = self._directory / f"injected_{name}"
+        marker.unlink(missing_ok=True)
+        with self._enable_fault(name, f"{thread_name}:{pattern}"):
+            yield marker.exists
 
     def delay_reads(self, pattern: str) -> ContextManager[None]:
         """Each read takes 100 ms longer."""

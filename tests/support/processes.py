@@ -16,6 +16,8 @@ _PTRACE_DETACH = 17
 _PTRACE_SYSCALL = 24
 _PTRACE_SEIZE = 0x4206
 _PTRACE_INTERRUPT = 0x4207
+# Without it, a tracer that exits during a system call stop leaves a fatal SIGTRAP to the thread.
+_PTRACE_O_TRACESYSGOOD = 1
 _OPENAT_NUMBERS = {"x86_64": 257, "aarch64": 56}
 _WAIT_FOR_THREADS = 0x40000000  # __WALL
 
@@ -40,8 +42,8 @@ def limit_file_size(process_id: int, size_bytes: int) -> Iterator[None]:
     resource.prlimit(process_id, resource.RLIMIT_FSIZE, original_limits)
 
 
-def _call_ptrace(request: int, thread_id: int) -> None:
-    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None) != 0:
+def _call_ptrace(request: int, thread_id: int, options: int = 0) -> None:
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, ctypes.c_long(options)) != 0:
         raise OSError(ctypes.get_errno(), f"ptrace request {request:#x} on thread {thread_id} failed")
 
 
@@ -87,7 +89,7 @@ def suspend_thread_at_file_creation(process_id: int, thread_name: str) -> Iterat
 
     def trace_thread(thread_id: int) -> None:
         """The kernel resumes thread_id when the calling thread exits."""
-        _call_ptrace(_PTRACE_SEIZE, thread_id)
+        _call_ptrace(_PTRACE_SEIZE, thread_id, _PTRACE_O_TRACESYSGOOD)
         _call_ptrace(_PTRACE_INTERRUPT, thread_id)
         attachment_barrier.wait()
         while not is_resuming.wait(0.001):
