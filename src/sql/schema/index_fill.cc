@@ -69,9 +69,11 @@ std::string replace_added_columns(TransactionContext& context, const std::string
     if (!cursor.accept_any({"(", ","})) break;
     const uint32_t begin = skip_terms_until(cursor, {",", ")"}).begin;
     const std::string column = get_text(field[0]);
-    if (column.empty() || !cursor.get_token(begin).is_identifier() ||
-        !uniform_oids.contains(get_column_entry(context, relation, column).oid))
-      continue;
+    if (column.empty() || !cursor.get_token(begin).is_identifier()) continue;
+    // A column that this statement adds has no entry yet.
+    const std::optional<CatalogEntry> entry =
+        context.schema.get_store().find_child(relation.oid, kColumn, column);
+    if (!entry || !uniform_oids.contains(entry->oid)) continue;
     // The query must not use `index`, which is still empty.
     const std::string source =
         run_pragma(context.connection, "index_info", table).empty()
@@ -103,7 +105,7 @@ std::optional<ChangeRequest> make_request(TransactionContext& context, const std
   const std::string sql = get_text(row[1]);
   if (table.starts_with(kInternalPrefix) || !find_change_options(context.settings)) return std::nullopt;
   if (!sql.empty()) {
-    return make_index_request(table, index, sql.starts_with("CREATE UNIQUE"),
+    return make_index_request(context, table, index, sql.starts_with("CREATE UNIQUE"),
                               replace_added_columns(context, table, index, get_index_body(sql)));
   }
   const std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
@@ -112,7 +114,7 @@ std::optional<ChangeRequest> make_request(TransactionContext& context, const std
                                   [](const Row& field) { return field[1] != Value(int64_t{0}); }))
     return std::nullopt;
   return make_index_request(
-      table, split_stored_name(context.schema, table).get_sibling_name(key->name),
+      context, table, split_stored_name(context.schema, table).get_sibling_name(key->name),
       /*is_unique=*/true,
       replace_added_columns(context, table, index, format_constraint_body(connection, index, *key)));
 }
