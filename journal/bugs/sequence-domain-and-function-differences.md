@@ -10,6 +10,7 @@ About 1,100 handwritten statements were sent to PostgreSQL 18 and to a cluster. 
 | A function with a `RETURN` body called one with a string body under the default path. | Only string bodies passed the path on. |
 | `SELECT … ORDER BY no DESC` read an unpopulated materialized view. | The test for `WITH NO DATA` looked at one token. |
 | `ADD COLUMN … UNIQUE` gave 42703 after another `ADD COLUMN` of its transaction. | The index was filled before the column had its catalog entry. |
+| After a rename, a `RETURN` body read the new table or column of the old name. | The body is stored as text. The rename now gets 2BP01. |
 | `DISCARD SEQUENCES` kept `lastval`. | Only `DISCARD ALL` cleared it. |
 
 Seen and not changed:

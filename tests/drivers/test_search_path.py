@@ -177,3 +177,16 @@ def test_view_definition_omits_the_temporary_schema(cluster):
     with cluster.nodes[0].connect() as connection:
         connection.execute("CREATE TEMP TABLE staged (id INT); CREATE VIEW v AS SELECT id FROM staged")
         assert connection.execute("SELECT pg_get_viewdef('v')").fetchone() == (" SELECT id FROM staged;",)
+
+
+def test_rename_does_not_redirect_a_standard_function_body(connection, unique_name):
+    connection.execute("""
+        CREATE TABLE {0} AS SELECT 1 AS n, 2 AS unused;
+        CREATE FUNCTION {0}_max() RETURNS INT RETURN (SELECT max(n) FROM {0});
+        CREATE FUNCTION {0}_min() RETURNS INT LANGUAGE sql AS 'SELECT min(n) FROM {0}';
+        ALTER TABLE {0} RENAME unused TO other""".format(unique_name))
+    for action in [f"RENAME TO {unique_name}_old", "RENAME n TO m"]:
+        with expect_sqlstate("2BP01"):
+            connection.execute(f"ALTER TABLE {unique_name} {action}")
+    assert connection.execute(f"SELECT {unique_name}_max()").fetchall() == [(1,)]
+    connection.execute(f"DROP FUNCTION {unique_name}_max; ALTER TABLE {unique_name} RENAME n TO m")

@@ -2,6 +2,8 @@
 
 import pytest
 
+from support.sql import expect_sqlstate
+
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
 
 
@@ -51,14 +53,6 @@ def test_join_condition_guards_a_computation_in_where(connection, unique_name):
         ON a.id = b.id AND b.n <> 0 WHERE 10 / b.n > 0""").fetchall() == [(2,), (2,)]
 
 
-def test_standard_function_body_follows_a_renamed_table(connection, unique_name):
-    connection.execute("""
-        CREATE TABLE {0} AS SELECT 1 AS n;
-        CREATE FUNCTION {0}_max() RETURNS INT RETURN (SELECT max(n) FROM {0});
-        ALTER TABLE {0} RENAME TO {0}_old; CREATE TABLE {0} AS SELECT 2 AS n""".format(unique_name))
-    assert connection.execute(f"SELECT {unique_name}_max()").fetchall() == [(1,)]
-
-
 def test_merge_needs_only_the_columns_that_it_names(cluster, connection, unique_name):
     connection.execute("""
         CREATE TABLE {0} (id INT PRIMARY KEY, name TEXT, secret TEXT);
@@ -68,3 +62,10 @@ def test_merge_needs_only_the_columns_that_it_names(cluster, connection, unique_
     with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
         user.execute(f"""MERGE INTO {unique_name}_copy c USING {unique_name} s ON c.id = s.id
                          WHEN MATCHED THEN UPDATE SET name = s.name""")
+
+
+def test_standard_function_body_keeps_its_table_from_being_dropped(connection, unique_name):
+    connection.execute(f"""CREATE TABLE {unique_name} (n INT);
+        CREATE FUNCTION {unique_name}_max() RETURNS INT RETURN (SELECT max(n) FROM {unique_name})""")
+    with expect_sqlstate("2BP01"):
+        connection.execute(f"DROP TABLE {unique_name}")
