@@ -321,3 +321,12 @@ def test_one_query_adds_a_column_with_the_time_and_indexes_it(node):
     assert node.query("SELECT count(*) FROM items INDEXED BY by_time "
                       "WHERE created_at = (SELECT created_at FROM items WHERE id = 1)") == [(ROW_COUNT,)]
     node.query("DROP INDEX by_time")  # The SQLite of check_files cannot compute the column of earlier rows.
+
+
+def test_block_adds_a_column_with_the_time_of_its_statement_and_indexes_it(node):
+    with node.connect(autocommit=False, options=f"{IN_STEPS} -c statement_timeout=30s") as connection:
+        connection.execute("ALTER TABLE items ADD created_at TIMESTAMPTZ DEFAULT statement_timestamp(), "
+                           "ADD CONSTRAINT by_time UNIQUE (created_at, id)")
+    with expect_sqlstate("23505"):
+        node.query("ALTER TABLE items DROP CONSTRAINT items_pkey; UPDATE items SET id = 2 WHERE id = 1")
+    node.query("ALTER TABLE items DROP CONSTRAINT by_time")  # As above.

@@ -18,8 +18,22 @@ constexpr Duration kMaxPollInterval = milliseconds(100);
 constexpr Duration kRetryTimeout = milliseconds(60'000);
 // After it, the node's Maintenance or the master's timeout undoes the change.
 constexpr Duration kUndoTimeout = milliseconds(2000);
-// Each attempt of a command has another now(), and so may ask for another change of the same object.
-constexpr size_t kMaxVariantCount = 2;
+
+// Each attempt of a statement has another time, and so may ask for another change of the same object.
+class RequestHistory {
+ public:
+  // Returns false if the attempts would not end.
+  bool try_add_request(const sql::ChangeRequest& request) {
+    std::set<int64_t>& ids = variant_ids_[{request.table, request.subject}];
+    ids.insert(request.compute_id());
+    return ids.size() <= kMaxVariantCount;
+  }
+
+ private:
+  static constexpr size_t kMaxVariantCount = 2;
+
+  std::map<std::pair<std::string, std::string>, std::set<int64_t>> variant_ids_;
+};
 
 // Whether the rows have caused the error, which the transaction's own writes may then have corrected.
 bool is_data_error(const Error& error) {
@@ -199,7 +213,7 @@ Task<> Transaction::wait_for_undos() {
 
 Task<node::WriteOutcome> Transaction::execute_write_with_changes(node::WriteRequest request) {
   const node::Interrupt interrupt = context_.client.make_interrupt(request.deadline);
-  std::map<std::pair<std::string, std::string>, std::set<int64_t>> variant_ids;  // By table and subject.
+  RequestHistory history;
   for (bool has_forgone_steps = false;;) {
     node::WriteOutcome written = co_await context_.client.execute_write(request);
     std::optional<sql::NeededChange> needed = sql::find_needed_change(written.result.error);
@@ -212,9 +226,7 @@ Task<node::WriteOutcome> Transaction::execute_write_with_changes(node::WriteRequ
                                  .message = "a schema change of the transaction must be prepared again",
                                  .hint = "Retry the transaction."});
       }
-      std::set<int64_t>& ids = variant_ids[{needed->request.table, needed->request.subject}];
-      ids.insert(needed->request.compute_id());
-      if (ids.size() > kMaxVariantCount) {
+      if (!history.try_add_request(needed->request)) {
         std::ranges::for_each(request.command.statements, remove_change_options);
         has_forgone_steps = true;
       } else if (const auto outcome = co_await run_change(std::move(*needed), interrupt)) {
@@ -231,6 +243,7 @@ Task<node::WriteOutcome> Transaction::execute_write_with_changes(node::WriteRequ
 Task<LocalRunResult> Transaction::run_locally_with_changes(LocalRun run) {
   const node::Interrupt interrupt = make_snapshot_request().interrupt;
   LocalRunResult total;
+  RequestHistory history;
   for (bool has_forgone_steps = false;;) {
     const size_t earlier_count = total.command.statements.size();
     append_result(total, co_await run_locally(run, state_.change_index));
@@ -246,7 +259,9 @@ Task<LocalRunResult> Transaction::run_locally_with_changes(LocalRun run) {
       }
       // A snapshot of hours would keep every page that changes meanwhile.
       if (state_.savepoints.empty()) state_.local.reset();
-      const auto outcome = co_await run_change(std::move(*needed), interrupt);
+      std::optional<sql::ChangeOptions::Outcome> outcome;
+      const bool takes_steps = history.try_add_request(needed->request);
+      if (takes_steps) outcome = co_await run_change(std::move(*needed), interrupt);
       const size_t finished_count = total.command.statements.size();
       if (outcome && !outcome->error) {
         // An earlier statement may have claimed the same change, which is now undone.
@@ -265,7 +280,8 @@ Task<LocalRunResult> Transaction::run_locally_with_changes(LocalRun run) {
       total.executed_statements.resize(finished_count);
       skip_statements(run, finished_count - earlier_count);
       if (outcome) add_outcome(run.statements, *outcome);
-      has_forgone_steps |= outcome && !outcome->error;
+      if (!takes_steps) remove_change_options(run.statements.front());
+      has_forgone_steps |= !takes_steps || (outcome && !outcome->error);
     } catch (const SqlException& exception) {
       total.command.error = exception.get_error();
       co_return total;
