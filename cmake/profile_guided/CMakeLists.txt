@@ -36,6 +36,7 @@ foreach(name IN LISTS hot_sources)
 endforeach()
 
 set(CMAKE_CXX_COMPILER_LAUNCHER "")  # ccache supports no -dumpbase.
+set(CMAKE_EXPORT_COMPILE_COMMANDS OFF)  # Clang's tools refuse these options, and have the modules' commands.
 add_compile_options($<TARGET_PROPERTY:quorate_dialect,COMPILE_OPTIONS> -fno-plt)
 link_libraries(quorate_execution)
 
