@@ -90,10 +90,12 @@ def test_quota_ends_reads_and_no_write(deploy):
     node = start_node(deploy, row_count, temporary_file_limit="4MiB").nodes[0]
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match=r"temporary_file_limit \(4 MiB\)"):
         node.query("SELECT * FROM accounts ORDER BY filler")
-    with run_transfers(node, row_count), node.connect(autocommit=False) as connection:
+    # With so small a quota, the writes can end any scan that runs beside them.
+    with node.connect(autocommit=False) as connection:
         connection.execute("SELECT count(*) FROM accounts")
-        wait_until(lambda: "cancelling the reads" in node.read_log(), "the snapshot passes the quota")
-        with pytest.raises(psycopg.errors.SerializationFailure, match="temporary_file_limit"):
-            connection.execute("SELECT sum(balance) FROM accounts")
+        with run_transfers(node, row_count):
+            wait_until(lambda: "cancelling the reads" in node.read_log(), "the snapshot passes the quota")
+            with pytest.raises(psycopg.errors.SerializationFailure, match="temporary_file_limit"):
+                connection.execute("SELECT sum(balance) FROM accounts")
         connection.rollback()
         assert connection.execute("SELECT sum(balance) FROM accounts").fetchall() == [(0,)]
