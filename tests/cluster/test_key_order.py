@@ -31,6 +31,19 @@ def test_alternating_blocks_and_statements_get_consecutive_keys(connection, ledg
     assert keys[4:] == list(range(keys[4], keys[4] + 8))  # The first two ranges are larger than their use.
 
 
+def test_statement_that_runs_again_for_a_lock_keeps_its_keys(cluster, ledger, unique_name):
+    """The other connection's write makes the lock of the updated row need a newer snapshot."""
+    with cluster.nodes[-1].connect() as connection, cluster.nodes[0].connect() as other:
+        connection.execute(f"CREATE TABLE {unique_name}_lines (id SERIAL PRIMARY KEY, cents INT)")
+        with connection.transaction():
+            connection.execute(f"UPDATE {ledger} SET balance = 1 WHERE id = 1")
+            with other.transaction():
+                other.execute(f"SELECT 1 FROM {ledger} WHERE id = 1 FOR UPDATE")
+                other.execute(f"UPDATE {ledger} SET balance = 2 WHERE id = 1")
+            keys = connection.execute(f"INSERT INTO {unique_name}_lines (cents) VALUES (1), (2) RETURNING id")
+            assert keys.fetchall() == [(1,), (2,)]
+
+
 def test_successive_blocks_at_different_nodes_get_rising_keys(cluster, ledger):
     with contextlib.ExitStack() as stack:
         connections = [stack.enter_context(node.connect()) for node in cluster.nodes[::2]]

@@ -132,6 +132,8 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   }
   std::span<const sql::Lock> get_updated_rows() const override { return updated_rows_; }
   std::optional<KeyDraws> take_key_draws() override { return std::exchange(key_draws_, std::nullopt); }
+  std::vector<KeyRun> take_key_runs() override { return std::exchange(key_runs_, {}); }
+  void return_keys(const KeyRun& run) override { pool_.sequences_.return_values(run); }
   bool has_lease_contended_since(TimePoint start) const override {
     return pages_.get_lease().is_contended_since(start);
   }
@@ -294,6 +296,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
                                                         .snapshot_counter = counter->second,
                                                         .opened_at = opened_at_});
     has_drawn_key_ = true;
+    auto run = std::ranges::find(key_runs_, name, &KeyRun::counter);
+    if (run == key_runs_.end()) run = key_runs_.insert(run, {std::string(name), value, value});
+    if (std::exchange(run->last, value) != value - 1) run->first = value;
     key_draws_ = {.key_index = key_draws_ ? std::min(key_draws_->key_index, key_index) : key_index};
     return value;
   }
@@ -341,6 +346,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::vector<sql::Lock> updated_rows_;
   std::optional<uint64_t> layout_id_;
   std::optional<KeyDraws> key_draws_;
+  std::vector<KeyRun> key_runs_;
   bool has_drawn_key_ = false;  // In the running statement.
   std::shared_ptr<const storage::RecordReader> records_;
   storage::PageTransaction pages_;

@@ -111,11 +111,21 @@ std::deque<SequenceCache::Range>::iterator SequenceCache::find_usable_range(
 
 // Drops the earlier ranges, so that this node's values rise.
 int64_t SequenceCache::take_value(Sequence& sequence, const std::deque<Range>::iterator& range) {
-  const int64_t value = range->next++;
+  const int64_t value = sequence.returnable_value = range->next++;
   sequence.ranges.erase(sequence.ranges.begin(), value == range->last ? range + 1 : range);
   sequence.available_count = 0;
   for (const Range& later : sequence.ranges) sequence.available_count += later.last - later.next + 1;
   return value;
+}
+
+void SequenceCache::return_values(const KeyRun& run) {
+  const std::lock_guard lock(mutex_);
+  Sequence& sequence = sequences_.at(run.counter);
+  if (sequence.returnable_value != run.last) return;
+  sequence.returnable_value = 0;
+  // Without the index and the time of its reservation, the range is usable only until it is superseded.
+  sequence.ranges.push_front({.next = run.first, .last = run.last});
+  sequence.available_count += run.last - run.first + 1;
 }
 
 sql::SequenceRange SequenceCache::discard_values(std::string_view name) {
@@ -124,7 +134,7 @@ sql::SequenceRange SequenceCache::discard_values(std::string_view name) {
   if (found == sequences_.end()) return {};
   Sequence& sequence = found->second;
   sequence.ranges.clear();
-  sequence.available_count = sequence.block_size = 0;
+  sequence.returnable_value = sequence.available_count = sequence.block_size = 0;
   return sequence.last_run;
 }
 

@@ -44,6 +44,8 @@ class SequenceCache {
   // regularly during the wait, and may throw. Without `order`, any unused value will do.
   DrawnValue draw_value(std::string_view name, const std::optional<KeyOrder>& order, TimePoint now,
                         absl::FunctionRef<void()> check_interrupt);
+  // Makes `run` the next values again, unless this node has drawn or discarded any since.
+  void return_values(const KeyRun& run);
   // See Environment::discard_cached_values.
   sql::SequenceRange discard_values(std::string_view name);
 
@@ -57,6 +59,7 @@ class SequenceCache {
   struct Sequence {
     std::deque<Range> ranges;
     sql::SequenceRange last_run;  // The latest reservations between which nobody else has drawn.
+    int64_t returnable_value = 0;  // The last one drawn, or 0.
     int64_t available_count = 0;
     int64_t drawn_count = 0;
     int64_t replaced_at_count = 0;  // `drawn_count` when superseded ranges were last replaced.

@@ -48,6 +48,8 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
   ResultSize result_size;
   size_t executed_count = 0;
   const uint64_t earlier_write_count = transaction.get_write_attempt_count();
+  transaction.take_key_runs();  // Earlier statements keep their keys.
+  for (const node::KeyRun& keys : run.undone_keys) transaction.return_keys(keys);
   transaction.set_lock_probe(run.lock_probe.get());
   const absl::Cleanup clear_probe = [&] { transaction.set_lock_probe(nullptr); };
   try {
@@ -84,6 +86,7 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
   }
   run.statements.resize(executed_count);
   result.executed_statements = std::move(run.statements);
+  result.drawn_keys = transaction.take_key_runs();
   result.sequence_updates = transaction.list_sequence_updates();
   result.has_attempted_write = transaction.get_write_attempt_count() != 0;
   result.has_run_attempted_write = transaction.get_write_attempt_count() != earlier_write_count;

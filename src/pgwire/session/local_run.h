@@ -31,6 +31,7 @@ struct LocalRun {
   bool is_replay = false;     // The statements that have an expectation must meet it. There are no results.
   bool is_unrepeatable = false;  // The statements are reads, which empty ones replace for the commit.
   std::shared_ptr<sql::LockProbe> lock_probe;
+  std::vector<node::KeyRun> undone_keys;  // Of the attempt that this run replaces. It may draw them again.
 
   // For the Transaction, which then makes one run for each attempt of each statement.
   std::vector<LockingStatement> locking;
@@ -43,6 +44,7 @@ struct LocalRunResult {
   // With their expectations. A failed one is included, for ROLLBACK TO may resume the block.
   std::vector<sql::Statement> executed_statements;
   std::vector<sql::Statement> sequence_updates;  // For all of the transaction's calls of setval so far.
+  std::vector<node::KeyRun> drawn_keys;
   bool has_attempted_write = false;              // In any statement of the transaction so far.
   bool has_run_attempted_write = false;
   std::vector<std::pair<size_t, Error>> cursor_errors;  // With their elements of LocalRun::cursor_indexes.

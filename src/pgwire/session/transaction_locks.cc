@@ -360,6 +360,7 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
   }
   // With other random values or another time, it could select other rows each time.
   LocalRun repetition = run;
+  repetition.undone_keys = previous.drawn_keys;
   for (size_t index = 0; index < previous.executed_statements.size(); ++index)
     repetition.statements[index].expectation = previous.executed_statements[index].expectation;
   LocalRunResult result = co_await run_on_snapshot(std::move(repetition), std::move(request));
