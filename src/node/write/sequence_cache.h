@@ -58,7 +58,7 @@ class SequenceCache {
   };
   struct Sequence {
     std::deque<Range> ranges;
-    sql::SequenceRange last_run;  // The latest reservations between which nobody else has drawn.
+    sql::SequenceRange last_run;   // The latest reservations between which nobody else has drawn.
     int64_t returnable_value = 0;  // The last one drawn, or 0.
     int64_t available_count = 0;
     int64_t drawn_count = 0;

@@ -45,7 +45,7 @@ struct LocalRunResult {
   std::vector<sql::Statement> executed_statements;
   std::vector<sql::Statement> sequence_updates;  // For all of the transaction's calls of setval so far.
   std::vector<node::KeyRun> drawn_keys;
-  bool has_attempted_write = false;              // In any statement of the transaction so far.
+  bool has_attempted_write = false;  // In any statement of the transaction so far.
   bool has_run_attempted_write = false;
   std::vector<std::pair<size_t, Error>> cursor_errors;  // With their elements of LocalRun::cursor_indexes.
   Duration execution_time{};
