@@ -1,4 +1,4 @@
-"""The README's known issues of identity, recovery and trust. Each test states the ideal behavior."""
+"""Known issues of identity, recovery and trust. Each test states the ideal behavior."""
 
 import shutil
 

@@ -1,4 +1,4 @@
-"""The README's known issue of data far larger than memory. The test states the goal, and usually fails."""
+"""The known issue of data far larger than memory. The test states the goal, and usually fails."""
 
 import contextlib
 import random

@@ -1,4 +1,4 @@
-"""The README's known issue of admission. The test states the right behavior, and usually fails."""
+"""The known issue of admission. The test states the right behavior, and usually fails."""
 
 import json
 import random

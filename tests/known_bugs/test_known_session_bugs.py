@@ -1,4 +1,4 @@
-"""The README's known issues of sessions and request IDs. Each test states the right behavior, and fails."""
+"""Known issues of sessions and request IDs. Each test states the right behavior, and fails."""
 
 import psycopg
 import pytest

@@ -1,4 +1,4 @@
-"""The README's known issues that need no faults. Each test states the right behavior, and fails."""
+"""Known issues that need no faults. Each test states the right behavior, and fails."""
 
 import pytest
 
