@@ -182,3 +182,9 @@ At 28,000 a second, which these machines hold, a second in the master's site typ
 | the master's site is cut off | writes resume after about 1.3 s, to judge by that second's latencies, and the backlog is gone after 6 s. The new master, in site c, then refuses 4 to 10% of site a's attempts | 1 s and 10 s |
 | that site returns, 600,000 entries behind | it catches up in 12 s. Meanwhile the cluster commits 18,000 to 26,000 entries a second, without any pause for voters. The cause is not known | |
 | SIGKILL of all nodes | writes resume 9.2 s after their start. The replays took 3 to 11 s, for 190,000 to 760,000 entries | 15 s |
+
+## Fourth run
+
+The third run left the master waiting for CPUs while others idled. One machine does not show which reservation cures that: its one node has no tunnel and no followers, and six nodes would share one disk.
+So the question is again for six machines, and one client machine for each site: which number of reserved CPUs, and which of nine other switches, let the profile-guided build hold 40,000 a second, and what does each do to the latency?
+Each switch changes at random every 3 s, alike on all nodes. The same run then loses the master's site, and measures the gap and the return at the nodes.
