@@ -227,3 +227,18 @@ def test_internal_names_reveal_no_revoked_value(connection, table, user):
         for value in ["rowid", "k.oid", "k.'rowid'", "(SELECT _rowid_)"]:
             assert not is_allowed(user, f"SELECT {value} FROM {tables}"), (value, tables)
     assert not is_allowed(user, f"SELECT 1 FROM (SELECT 1) a JOIN (SELECT 1) b ON rowid = 1, {table}_keys")
+
+
+def test_merge_needs_only_the_columns_that_it_names(cluster, connection, unique_name):
+    connection.execute("""
+        CREATE TABLE {0} (id INT PRIMARY KEY, name TEXT, secret TEXT);
+        CREATE TABLE {0}_copy (id INT, name TEXT);
+        CREATE ROLE {0} LOGIN PASSWORD 'secret';
+        GRANT SELECT (id, name) ON {0} TO {0}; GRANT ALL ON {0}_copy TO {0}""".format(unique_name))
+    with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
+        user.execute(f"""MERGE INTO {unique_name}_copy c USING {unique_name} s ON c.id = s.id
+                         WHEN MATCHED THEN UPDATE SET name = s.name""")
+        for value in ("s.secret", "secret", "to_jsonb(s)::text", "to_jsonb(s.*)::text"):
+            with expect_sqlstate("42501"):
+                user.execute(f"""MERGE INTO {unique_name}_copy c USING {unique_name} s ON c.id = s.id
+                                 WHEN MATCHED THEN UPDATE SET name = {value}""")

@@ -2,8 +2,6 @@
 
 import pytest
 
-from support.sql import expect_sqlstate
-
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
 
 
@@ -44,28 +42,3 @@ def test_lateral_subquery_begins_a_right_join(connection):
 def test_lateral_subquery_in_a_parenthesized_join_reads_an_earlier_table(connection):
     assert connection.execute("""SELECT x.n FROM (VALUES (1)) a (n),
         ((VALUES (2)) b (n) CROSS JOIN LATERAL (SELECT a.n + b.n AS n) x)""").fetchall() == [(3,)]
-
-
-def test_join_condition_guards_a_computation_in_where(connection, unique_name):
-    connection.execute(f"""CREATE TABLE {unique_name} (id INT, n INT);
-                           INSERT INTO {unique_name} VALUES (1, 0), (1, 2)""")
-    assert connection.execute(f"""SELECT b.n FROM {unique_name} a JOIN {unique_name} b
-        ON a.id = b.id AND b.n <> 0 WHERE 10 / b.n > 0""").fetchall() == [(2,), (2,)]
-
-
-def test_merge_needs_only_the_columns_that_it_names(cluster, connection, unique_name):
-    connection.execute("""
-        CREATE TABLE {0} (id INT PRIMARY KEY, name TEXT, secret TEXT);
-        CREATE TABLE {0}_copy (id INT, name TEXT);
-        CREATE ROLE {0} LOGIN PASSWORD 'secret';
-        GRANT SELECT (id, name) ON {0} TO {0}; GRANT ALL ON {0}_copy TO {0}""".format(unique_name))
-    with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
-        user.execute(f"""MERGE INTO {unique_name}_copy c USING {unique_name} s ON c.id = s.id
-                         WHEN MATCHED THEN UPDATE SET name = s.name""")
-
-
-def test_standard_function_body_keeps_its_table_from_being_dropped(connection, unique_name):
-    connection.execute(f"""CREATE TABLE {unique_name} (n INT);
-        CREATE FUNCTION {unique_name}_max() RETURNS INT RETURN (SELECT max(n) FROM {unique_name})""")
-    with expect_sqlstate("2BP01"):
-        connection.execute(f"DROP TABLE {unique_name}")

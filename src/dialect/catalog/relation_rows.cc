@@ -356,6 +356,7 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
         name.schema = to_lower(unquote_token(query.get_token(index - 2)));
       source_names.insert(name.get_stored_name());
     }
+    for (std::string& name : list_drawn_sequences(relation.query)) source_names.insert(std::move(name));
     for (const std::string& name : source_names) {
       if (const CatalogRelation* source = context.catalog.find_relation(name))
         add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", source->entry.oid, 0, 'n');

@@ -57,6 +57,7 @@ class MergeLowering {
       common_tables_.push_back(fmt::format("quorate_source AS MATERIALIZED (SELECT * FROM {})", source_));
       source_ = "quorate_source AS " + source_name_;
     }
+    source_items_ = format_source_items(source_table);
     for (const std::string& key : list_row_keys(target, "MERGE")) {
       keys_.push_back(quote_identifier(target.name) + "." + quote_identifier(key));
       key_names_.push_back(fmt::format("{}{}", kKeyPrefix, keys_.size()));
@@ -93,6 +94,32 @@ class MergeLowering {
     return fmt::format("{}{}", kChoicePrefix, static_cast<int>(match));
   }
 
+  // Each item ends in a comma. Of a table with grants on columns, only those that the statement may read.
+  std::string format_source_items(const Source& source) const {
+    const std::string all_columns = source_name_ + ".*, ";
+    if (returns_source_ || source.columns.empty() || !source.columns.front().access) return all_columns;
+    const auto is_name = [&](uint32_t index, std::string_view name) {
+      const Token& token = cursor_.get_token(index);
+      return token.is_identifier() && equals_ignoring_case(unquote_token(token), name);
+    };
+    std::set<std::string> names;
+    for (uint32_t index = write_.block.source_range.end; index < write_.block.range.end; ++index) {
+      const bool is_qualified = cursor_.get_token(index - 1).is(".");
+      if (!is_qualified && is_name(index, source.name) &&
+          (!cursor_.get_token(index + 1).is(".") || cursor_.get_token(index + 2).is("*")))
+        return all_columns;
+      if (is_qualified && !is_name(index - 2, source.name)) continue;
+      if (cursor_.get_token(index - 1).is("SET")) continue;
+      for (const ResolvedColumn& column : source.columns) {
+        if (is_name(index, column.name)) names.insert(column.name);
+      }
+    }
+    std::string items;
+    for (const std::string& name : names)
+      items += fmt::format("{}.{}, ", source_name_, quote_identifier(name));
+    return items;
+  }
+
   void add_choice(MergeMatch match) {
     std::string cases;
     for (size_t index = 0; index < write_.merge_clauses.size(); ++index) {
@@ -104,7 +131,7 @@ class MergeLowering {
                            clause.action == MergeAction::kNothing ? -1 : static_cast<int>(index));
     }
     if (cases.empty()) return;
-    std::string items = match == MergeMatch::kTargetOnly ? "" : source_name_ + ".*, ";
+    std::string items = match == MergeMatch::kTargetOnly ? "" : source_items_;
     for (size_t index = 0; index < keys_.size() && match != MergeMatch::kSourceOnly; ++index)
       items += fmt::format("{} AS {}, ", keys_[index], key_names_[index]);
     const std::string_view condition = cursor_.get_text(write_.block.conditions.front().range);
@@ -265,6 +292,7 @@ class MergeLowering {
   std::string source_;  // These two are items of FROM.
   std::string target_text_;
   std::string source_name_;
+  std::string source_items_;
   std::vector<std::string> keys_;
   std::vector<std::string> key_names_;
   std::vector<std::string> common_tables_;

@@ -2,7 +2,9 @@
 // each row of the tables that it refers to.
 #include <fmt/format.h>
 
+#include "dialect/catalog/domains.h"
 #include "dialect/catalog/enums.h"
+#include "dialect/catalog/object_names.h"
 #include "dialect/functions/row_functions.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
@@ -78,11 +80,22 @@ void Resolver::lower_populated_record(const TableReference& table) {
     cursor_.throw_error(table.name_range.begin + 4, make_unknown_type_error(table.row_type_name));
   if (!table.column_names.empty())
     cursor_.throw_unsupported(table.alias_range.begin, "a list of column names after " + table.name);
+  Schema& schema = context_.schema;
+  std::map<std::string, std::string> domains;  // By the column's name in lower case.
+  if (const auto relation = schema.find_catalog_entry({ObjectKind::kTable}, definition->name)) {
+    for (const CatalogEntry& domain : schema.list_catalog_entries(0, ObjectKind::kDomain)) {
+      for (const CatalogEntry& column : schema.list_catalog_entries(relation->oid, ObjectKind::kColumn)) {
+        if (column.get_property(property::kDomainOid) == std::to_string(domain.oid))
+          domains[to_lower(column.name)] = split_stored_name(schema, domain.name).format_text(true);
+      }
+    }
+  }
   std::vector<std::string> columns;
   for (const ResolvedColumn& column : get_columns(*definition)) {
     if (column.is_hidden) continue;
-    const std::string type = format_written_type(context_.schema, column.type.declared);
-
+    const auto domain = domains.find(to_lower(column.name));
+    const std::string type =
+        domain != domains.end() ? domain->second : format_written_type(schema, column.type.declared);
     columns.push_back(quote_identifier(column.name) + " " + (type.empty() ? "text" : type));
   }
   lower_populated_call(

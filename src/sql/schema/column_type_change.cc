@@ -9,6 +9,7 @@
 #include "sql/long_changes/change_claims.h"
 #include "sql/long_changes/garbage.h"
 #include "sql/request_ids/former_tables.h"
+#include "sql/schema/bound_functions.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
@@ -116,6 +117,12 @@ class TypeChange {
           Error{.sqlstate = sqlstate::kFeatureNotSupported,
                 .message = "cannot alter type of a column used by a view or rule",
                 .detail = fmt::format(R"(View "{}" depends on column "{}".)", view->name, column_.name)});
+    }
+    if (const auto functions = list_column_functions(context_, table_, column_.name); !functions.empty()) {
+      throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                               .message = "cannot alter type of a column used by a function or procedure",
+                               .detail = fmt::format(R"(Function "{}" depends on column "{}".)",
+                                                     functions.front().name, column_.name)});
     }
     return objects;
   }

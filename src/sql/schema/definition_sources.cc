@@ -9,6 +9,7 @@
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/table_names.h"
+#include "sql/schema/bound_functions.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/persistence.h"
@@ -226,6 +227,7 @@ void follow_column_change(TransactionContext& context, const CatalogEntry& table
                           const std::string& new_name) {
   const std::vector<CatalogEntry> children = context.schema.get_store().list_children(table.oid);
   const bool is_added = !context.schema.get_store().find_child(table.oid, kColumn, column);
+  if (is_added || !new_name.empty()) check_new_column_unbound(context, table, is_added ? column : new_name);
   // The subquery below would also fix the fields of the table's whole row.
   for (const SchemaObject& view : list_whole_row_users(context, table.name)) {
     if (view.type != "view" || (new_name.empty() && !is_added)) continue;

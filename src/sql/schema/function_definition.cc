@@ -78,7 +78,8 @@ void alter_function(TransactionContext& context, TokenCursor& cursor) {
 }
 
 std::vector<SchemaObject> list_function_users(TransactionContext& context, const CatalogEntry& function,
-                                              std::string_view change) {
+                                              std::string_view change,
+                                              const std::set<int64_t>& dropped_oids) {
   const std::vector<CatalogEntry> entries = context.schema.get_store().list_entries();
   const auto get_bare_name = [&](const CatalogEntry& entry) {
     return to_lower(split_stored_name(context.schema, entry.name).name);
@@ -93,6 +94,7 @@ std::vector<SchemaObject> list_function_users(TransactionContext& context, const
   std::vector<SchemaObject> users;
   for (const CatalogEntry& entry : entries) {
     if (entry.kind == kFunction || !calls_any(entry.source, names)) continue;
+    if (dropped_oids.contains(entry.parent_oid)) continue;
     if (entry.kind != kView && entry.kind != kTrigger)
       throw_dependent_error(change,
                             entry.kind == kColumn  ? "column"

@@ -7,6 +7,7 @@
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/procedure.h"
+#include "sql/schema/bound_functions.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dependents.h"
 #include "sql/schema/domain_definition.h"
@@ -44,6 +45,7 @@ class Dropper {
                                : std::nullopt)
       return drop_entry(*table);
     const std::string change = fmt::format(R"(drop {} "{}")", describe_kind(entry.kind), entry.name);
+    release_functions(entry, change);
     switch (entry.kind) {
       case kTable:
       case kView:
@@ -68,7 +70,7 @@ class Dropper {
         }
         break;
       case kFunction:
-        for (const SchemaObject& user : list_function_users(context_, entry, change))
+        for (const SchemaObject& user : list_function_users(context_, entry, change, bound_oids_))
           drop_dependent(change, user.type == "view" ? kView : kTrigger, user.name);
         break;
       case kSchema:
@@ -106,6 +108,17 @@ class Dropper {
     check_may_drop(change, is_query ? "materialized view" : describe_kind(kind),
                    is_query ? get_materialized_name(name) : name);
     if (entry) drop_entry(*entry);
+  }
+
+  void release_functions(const CatalogEntry& entry, const std::string& change) {
+    // Functions may call each other, and a table's default may call one that reads the table.
+    if (std::ranges::count(std::array{kTable, kView, kSequence, kEnum, kDomain, kFunction}, entry.kind) ==
+            0 ||
+        !bound_oids_.insert(entry.oid).second)
+      return;
+    for (const CatalogEntry& function : list_bound_functions(context_, entry)) {
+      if (!postponed_oids_.contains(function.oid)) drop_dependent(change, kFunction, function.name);
+    }
   }
 
   void release_relation(const CatalogEntry& relation, const std::string& change) {
@@ -160,10 +173,16 @@ class Dropper {
 
   void release_schema(const CatalogEntry& schema, const std::string& change) {
     const std::vector<CatalogEntry> entries = store_.list_children(0);
-    // Functions and domains go last, since tables and views may use them.
+    // A bound function must not be dropped before the other tables of the schema that call it.
+    for (const CatalogEntry& entry : entries) {
+      if (entry.kind == kFunction && is_schema_member(context_, entry, schema.name))
+        postponed_oids_.insert(entry.oid);
+    }
+    // Functions and types go last, since tables and views may use them.
     for (const bool drops_functions : {false, true}) {
       for (const CatalogEntry& entry : entries) {
-        if ((entry.kind == kFunction || entry.kind == kDomain) != drops_functions) continue;
+        if ((entry.kind == kFunction || entry.kind == kDomain || entry.kind == kEnum) != drops_functions)
+          continue;
         if (entry.kind == kDefaultPrivileges && entry.name == schema.name) store_.remove_entry(entry);
         if (is_schema_member(context_, entry, schema.name)) drop_dependent(change, entry.kind, entry.name);
       }
@@ -175,6 +194,8 @@ class Dropper {
   const std::vector<CatalogEntry> targets_;
   const bool cascades_;
   std::set<int64_t> visited_oids_;
+  std::set<int64_t> bound_oids_;      // The objects whose functions have been released.
+  std::set<int64_t> postponed_oids_;  // The functions of the dropped schemas.
 };
 
 ObjectKind get_dropped_kind(const Token& keyword) {
@@ -245,6 +266,10 @@ void drop_dependent_object(TransactionContext& context, const SchemaObject& obje
   if (auto entry =
           context.schema.get_store().find_entry({object.type == "view" ? kView : kTrigger}, object.name))
     Dropper(context, {std::move(*entry)}, /*cascades=*/true).drop_targets();
+}
+
+void drop_dependent_function(TransactionContext& context, const CatalogEntry& function) {
+  Dropper(context, {function}, /*cascades=*/true).drop_targets();
 }
 
 }  // namespace quorate::sql

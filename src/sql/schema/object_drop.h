@@ -11,5 +11,6 @@ void drop_objects(TransactionContext& context, TokenCursor& cursor);
 
 // Drops a view or a trigger with all that depends on it, unless it is already gone.
 void drop_dependent_object(TransactionContext& context, const SchemaObject& object);
+void drop_dependent_function(TransactionContext& context, const CatalogEntry& function);
 
 }  // namespace quorate::sql

@@ -2,12 +2,11 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/source_text.h"
-#include "dialect/catalog/sql_function.h"
 #include "dialect/functions/text.h"
-#include "dialect/syntax/object_positions.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/request_ids/former_tables.h"
+#include "sql/schema/bound_functions.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
@@ -65,31 +64,17 @@ void rename_object(TransactionContext& context, const SchemaObject& object, cons
   });
 }
 
-// A body that is no string is bound to its tables, but is stored as text. Throws 2BP01 if one reads
-// `relation`, and names `column` unless that is empty.
-void check_bound_functions(TransactionContext& context, const CatalogEntry& relation,
-                           const std::string& column) {
-  for (const CatalogEntry& entry : context.schema.get_store().list_children(0, kFunction)) {
-    const SqlFunction function = parse_sql_function(entry);
-    if (function.has_string_body || (!column.empty() && !has_name(function.query, column))) continue;
-    TokenCursor cursor(function.query);
-    for (const ObjectPosition& position : list_object_positions(cursor)) {
-      cursor.set_index(position.index);
-      if (position.role != NameRole::kRelation ||
-          !equals_ignoring_case(read_object_name(cursor), relation.name))
-        continue;
-      throw_dependent_error(
-          fmt::format(R"(rename {} "{}")", describe_kind(column.empty() ? relation.kind : kColumn),
-                      column.empty() ? relation.name : column),
-          "function", entry.name);
-    }
-  }
+// A function's definition is stored as text, and so cannot follow the renaming of `name`.
+void refuse_rename(std::span<const CatalogEntry> bound_functions, ObjectKind kind, const std::string& name) {
+  if (bound_functions.empty()) return;
+  throw_dependent_error(fmt::format(R"(rename {} "{}")", describe_kind(kind), name), "function",
+                        bound_functions.front().name);
 }
 
 // `entry` is not a key.
 void change_stored_name(TransactionContext& context, CatalogEntry entry, const QualifiedName& new_name) {
   check_relation_name_free(context, new_name);
-  check_bound_functions(context, entry, "");
+  if (entry.kind != kIndex) refuse_rename(list_bound_functions(context, entry), entry.kind, entry.name);
   const std::string stored_name = new_name.get_stored_name();
   if (is_materialized_view(entry))
     change_stored_name(context, get_relation_entry(context, get_query_name(entry.name), {kView}),
@@ -134,7 +119,7 @@ void rename_relation(TransactionContext& context, const CatalogEntry& entry, con
 void rename_column(TransactionContext& context, const CatalogEntry& table, const std::string& column,
                    const std::string& new_name) {
   get_column_entry(context, table, column);
-  check_bound_functions(context, table, column);
+  refuse_rename(list_column_functions(context, table, column), kColumn, column);
   retain_table_columns(context, table.name);
   follow_column_change(context, table, column, new_name);
   remove_error_position([&] {

@@ -10,6 +10,7 @@
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/added_column.h"
 #include "sql/schema/alteration_check.h"
+#include "sql/schema/bound_functions.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
@@ -153,6 +154,10 @@ void drop_identity(TransactionContext& context, const CatalogEntry& table, const
 
 void drop_dependents(TransactionContext& context, const CatalogEntry& table, const std::string& column,
                      const std::string& change, bool cascades) {
+  for (const CatalogEntry& function : list_column_functions(context, table, column)) {
+    if (!cascades) throw_dependent_error(change, "function", function.name);
+    drop_dependent_function(context, function);
+  }
   for (const SchemaObject& object :
        cascades ? list_column_users(context, table.name, column) : std::vector<SchemaObject>())
     drop_dependent_object(context, object);

@@ -16,6 +16,8 @@ SELECT string_agg(DISTINCT category, ', '), string_agg(DISTINCT currency, NULL),
 SELECT user_id, string_agg(DISTINCT lower(merchant), $1) FILTER (WHERE id > 1) FROM expenses GROUP BY user_id \bind '/';
 CREATE VIEW v AS SELECT string_agg(DISTINCT c, ',') FROM t; SELECT * FROM v;
 
+CREATE TABLE g (id INT, n INT); INSERT INTO g VALUES (1, 0), (1, 2); SELECT b.n FROM g a JOIN g b ON a.id = b.id AND b.n <> 0 WHERE 10 / b.n > 0;
+CREATE TABLE g (id INT, n INT); INSERT INTO g VALUES (1, 0), (1, 2); SELECT c.n FROM g a JOIN g b USING (id) JOIN g c ON c.id = b.id AND c.n <> 0 WHERE 10 / c.n > 0 AND a.n = 2;
 -- expect: answer
 INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT sum(s::int) FILTER (WHERE k = 'number' AND random() < 2) OVER (), count(s::int) FILTER (WHERE k = 'number' AND random() < 2) OVER (ORDER BY id DESC), string_agg(s::int::text, ',') FILTER (WHERE random() < 2 AND k = 'number') OVER () FROM w;
 INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT max((k = 'number' AND v > 0)::int) FROM (SELECT k, s::int AS v FROM w) q;
