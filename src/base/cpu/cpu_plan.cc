@@ -17,9 +17,9 @@ constexpr double kMaxSharedCpuLoad = 0.8;
 constexpr double kMaxOtherThreadShare = 0.4;
 // An idle neighbor cannot be told from none, so ownership needs this much usage as its evidence.
 constexpr double kMinOwnUsage = 0.15;
-// The kernel's own threads work for the node too. Ownership starts below this share of the node's usage, and
-// ends above that share plus kMaxForeignUsage.
-constexpr double kMaxForeignShare = 0.3;
+// The kernel works for the node too: with cold data and tunneled links, for a third of its usage. Ownership
+// starts below this share of the node's usage, and ends above that share plus kMaxForeignUsage.
+constexpr double kMaxForeignShare = 0.5;
 constexpr double kMaxForeignUsage = 0.4;
 constexpr Duration kSharingMemory = std::chrono::seconds(5);
 constexpr double kSmoothingFactor = 0.3;

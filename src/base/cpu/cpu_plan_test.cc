@@ -74,6 +74,10 @@ TEST_F(CpuPlanTest, TheKernelsWorkCountsAsDemandForSharedCpus) {
   EXPECT_EQ(report_usage({.cpu_count = 8, .workers = 2, .other_threads = 2.8, .other_processes = 0.7}), 3);
 }
 
+TEST_F(CpuPlanTest, MasterWithColdDataKeepsItsCpusBesideTheKernelsWork) {
+  EXPECT_EQ(report_usage({.cpu_count = 8, .workers = 2, .other_threads = 2.3, .other_processes = 1.4}), 3);
+}
+
 TEST_F(CpuPlanTest, SmallMachineReservesNone) {
   EXPECT_EQ(report_usage({3, 0.5, 0.5, 0}), 0);
 }
