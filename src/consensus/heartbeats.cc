@@ -11,7 +11,7 @@ constexpr size_t kMaxAnsweredReadCount = 4096;
 }  // namespace
 
 void Heartbeats::on_read_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request) {
-  reads_.push_back({from, incarnation, request.id, context_.log.get_end().index, round_ + 1});
+  reads_.push_back({from, incarnation, request.id, replicator_.get_commit_bound(), context_.log.get_end().index, round_ + 1});
 }
 
 void Heartbeats::run_timers() {
@@ -36,7 +36,7 @@ void Heartbeats::run_timers() {
 // A batch that follows the latest read, or is about to, confirms the term as well as a heartbeat does.
 bool Heartbeats::needs_round() const {
   return !reads_.empty() && reads_.back().round > round_ &&
-         reads_.back().index == context_.log.get_end().index && !replicator_.expects_batch();
+         reads_.back().end_index == context_.log.get_end().index && !replicator_.expects_batch();
 }
 
 bool Heartbeats::try_answer(const Read& read) {
@@ -44,7 +44,7 @@ bool Heartbeats::try_answer(const Read& read) {
     if (id == context_.self || id == read.requester) return true;
     const Progress* follower = replicator_.find_follower(id);
     return follower != nullptr &&
-           (follower->confirmed_round >= read.round || follower->confirmed_index > read.index);
+           (follower->confirmed_round >= read.round || follower->confirmed_index > read.end_index);
   };
   if (!context_.get_quorum().is_blocked(has_confirmed)) return false;
   replicator_.send_read_reply(read.requester, {read.incarnation, read.id, read.index});

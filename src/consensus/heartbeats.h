@@ -9,8 +9,8 @@ namespace quorate::consensus {
 
 // Sends a master's heartbeats, and answers read index requests from their acknowledgements.
 //
-// A follower may commit a batch before the master does, so a read index is the end of the log at the
-// request's arrival. It is valid if no later term had a master when the read began, which nodes that
+// A follower may commit a batch before the master does, so a read index is Replicator::get_commit_bound
+// at the request's arrival. It is valid if no later term had a master when the read began, which nodes that
 // intersect every election can confirm: the master, the requester, and those that acknowledge a heartbeat or
 // a batch sent after the arrival.
 class Heartbeats {
@@ -32,6 +32,7 @@ class Heartbeats {
     Incarnation incarnation;
     uint64_t id = 0;
     Index index;
+    Index end_index;  // Of the log at its arrival.
     uint64_t round = 0;  // The first one sent after its arrival.
   };
 

@@ -33,8 +33,8 @@ struct Options {
 
   // Followers send their votes to every voter, not only to the master and within their site. While a voter is
   // down, that saves some sites the detour through the master: 5 ms of 50 in three sites of two voters. It is
-  // off because it more than doubles the messages for each batch. Turn it on for five or more sites.
-  // See journal/shared-votes.md.
+  // off because it more than doubles the messages for each batch. Turn it on for five or more sites,
+  // and on all nodes alike: the master's read indexes depend on it. See journal/shared-votes.md.
   bool shares_votes_between_sites = false;
 
   size_t max_unvoted_bytes = 8 * kMiB;   // Sent to one follower. One batch may exceed it.

@@ -28,6 +28,25 @@ bool Replicator::has_never_voted_for(NodeId id, LogPosition position) const {
   return follower != nullptr && follower->has_never_voted_for(position);
 }
 
+// A follower counts the votes of its own site, and those that this master has sent.
+Index Replicator::get_commit_bound() const {
+  const Quorum& quorum = context_.get_quorum();
+  const Index end_index = context_.log.get_end().index;
+  const LogPosition committed = context_.log.get_committed();
+  // An earlier master may have committed the inherited batches, and followers may disagree on the sites.
+  if (committed.term != context_.durable.term || quorum.get_memberships().size() != 1 ||
+      context_.options.shares_votes_between_sites)
+    return end_index;
+  Index bound = committed.index;
+  for (const Progress& follower : followers_) {
+    bound = std::max(bound, quorum.get_voted_index([&](NodeId id) {
+      const Progress* other = find_follower(id);
+      return other != nullptr && other->site == follower.site ? end_index : sent_votes_.get_vote(id);
+    }));
+  }
+  return bound;
+}
+
 Progress* Replicator::find_mutable_follower(NodeId id) {
   update_followers();
   return const_cast<Progress*>(find_follower(id));
@@ -260,6 +279,7 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
                 .batches = std::move(batches),
                 .committed = context_.log.get_committed(),
                 .votes = get_uncommitted_votes()};
+  sent_votes_.raise_votes(append.votes.votes);
   const Index site_index = std::min(get_site_commit_index(follower), range.last_index);
   const auto record_send = [&](Progress& receiver) {
     if (const auto reply = std::exchange(receiver.read_reply, std::nullopt))

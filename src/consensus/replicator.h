@@ -6,6 +6,7 @@
 #include "consensus/context.h"
 #include "consensus/peer_monitor.h"
 #include "consensus/progress.h"
+#include "consensus/vote_tally.h"
 
 namespace quorate::consensus {
 
@@ -36,6 +37,8 @@ class Replicator {
   Index get_vote(NodeId id) const;
   Index get_unforced_vote(NodeId id) const;
   bool has_never_voted_for(NodeId id, LogPosition position) const;
+  // Returns an index beyond which no node has committed, unless a later term has had a master.
+  Index get_commit_bound() const;
 
  private:
   Progress* find_mutable_follower(NodeId id);
@@ -64,6 +67,7 @@ class Replicator {
   uint64_t incarnation_list_version_ = 0;
   uint64_t probe_count_ = 0;
   Index end_index_;
+  VoteTally sent_votes_;  // The highest of each voter, under any list of incarnations.
   PiggybackTimer batch_timer_;
 };
 

@@ -12,7 +12,12 @@ class VoteTally {
   void add_votes(const SharedVotes& shared) {
     if (shared.list_version < latest_.list_version) return;
     if (shared.list_version > latest_.list_version) latest_ = {shared.list_version};
-    for (const Vote& vote : shared.votes) {
+    raise_votes(shared.votes);
+  }
+
+  // Adds `votes` whatever their list version.
+  void raise_votes(const std::vector<Vote>& votes) {
+    for (const Vote& vote : votes) {
       const auto known = std::ranges::find(latest_.votes, vote.voter, &Vote::voter);
       if (known == latest_.votes.end()) {
         latest_.votes.push_back(vote);

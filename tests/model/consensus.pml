@@ -15,7 +15,8 @@
  * - Progress is checked as a safety property, with CHECK_PROGRESS: from any state, all faults may freeze
  *   around a connected, healthy quorum, and neither recovery nor a master outside it may then block it.
  * - Reads are checked as an invariant, with CHECK_READS: a read may begin in any state, and the nodes that
- *   confirm it later could have confirmed it then.
+ *   confirm it later could have confirmed it then. Since votes may travel any way, the read index is the end of
+ *   the log. Only the simulation checks the lower Replicator::get_commit_bound.
  *
  * Each BUG_ macro removes one safeguard, and must make the check fail.
  */

@@ -101,8 +101,28 @@ TEST_F(SharedVotesTest, ReadSeesACommitThatTheMasterDoesNotKnow) {
   for (const char* name : {"a1", "a2", "c1"}) EXPECT_LT(measure_read(name), 1s) << name;
 }
 
-TEST_F(SharedVotesTest, ReadDoesNotWaitForABatchThatNoFollowerHasExecuted) {
+// No site has the votes to commit it, so the first reply's index is below it.
+TEST_F(SharedVotesTest, ReadTakesOneRoundTripBesideABatchThatNoFollowerHasExecuted) {
   for (Node* node : cluster_->get_nodes("a2 b1 b2 c1 c2")) node->conditions.is_executor_stopped = true;
+  const LogPosition write = *get_node("a1").submit_write(0);
+  cluster_->run_for(5ms);
+  for (const char* name : {"a1", "a2", "b1"}) EXPECT_LE(measure_read(name), 12ms) << name;
+  EXPECT_LT(cluster_->get_commit_index(), write.index);
+}
+
+// The master drops the vote of a2 when it restarts, but site b has counted that vote.
+TEST_F(SharedVotesTest, ReadSeesACommitByAVoteThatTheMasterHasDropped) {
+  const LogPosition write = commit_in_site_b_alone();
+  get_node("a2").conditions.is_executor_stopped = true;
+  restart_processes("a2");
+  cluster_->run_for(150ms);
+  ASSERT_EQ(cluster_->find_master(), &get_node("a1"));
+  ASSERT_LT(get_master().get_core().get_voted_index(get_node("a2").get_id()), write.index);
+  EXPECT_EQ(measure_read("c1", 120ms), 120ms);
+}
+
+TEST_F(SharedVotesTest, ReadDoesNotWaitForABatchThatNoRemoteSiteHasExecuted) {
+  for (Node* node : cluster_->get_nodes("b1 b2 c1 c2")) node->conditions.is_executor_stopped = true;
   const LogPosition write = *get_node("a1").submit_write(0);
   cluster_->run_for(5ms);
   for (const char* name : {"a1", "a2", "b1", "c1"}) EXPECT_LE(measure_read(name), 101ms) << name;
@@ -110,11 +130,13 @@ TEST_F(SharedVotesTest, ReadDoesNotWaitForABatchThatNoFollowerHasExecuted) {
 }
 
 TEST_F(SharedVotesTest, ReadWhoseIndexIsReplacedGetsAnother) {
-  get_network().should_drop = [](NodeId, NodeId, const Message& message) { return has_batches(message); };
+  get_network().should_drop = [this](NodeId, NodeId to, const Message& message) {
+    return has_batches(message) && !is_one_of(to, "a2");
+  };
   for (int count = 0; count < 10; ++count) get_node("a1").submit_write(0);
-  cluster_->run_for(1ms);
-  EXPECT_EQ(measure_read("b1", 7ms), 7ms);
-  cluster_->kill_processes("a1");
+  cluster_->run_for(10ms);
+  EXPECT_EQ(measure_read("b1", 12ms), 12ms);
+  cluster_->kill_processes("a1 a2");
   get_network().should_drop = nullptr;
   EXPECT_TRUE(cluster_->run_until([&] { return get_node("b1").get_pending_read_count() == 0; }, 1s));
 }
