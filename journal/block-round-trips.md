@@ -25,6 +25,22 @@ A retry at a node that has not applied its first attempt now gets 22023 at its f
 
 So the default stays at two. A block takes one under `quorate.read_consistency = 'session'`, which accepts those stale replies, and if its writes arrive together with its `COMMIT`.
 
+A second look changed nothing. A reply that depends on the state needs word from three of six voters, since the other four may have committed without them. A check against the master's log alone would take 0.3 ms in its
+site, but a deposed master would pass it, and the other sites would gain nothing.
+
+## A lower read index
+
+The read index was the end of the master's log. That entry needs a flush and a replay in the near site, beside the round trip, so a read took as long as a write, and shared every stall of a follower.
+The term's confirmation already rode on the batches, with no round of its own.
+
+| option | consequence |
+| --- | --- |
+| the third lowest vote that the nodes report after the request | It needs acknowledgements from before each node's next vote, so more messages. |
+| **the highest index that a site could commit, from its own votes and those that the master has sent** | The master knows it when the request arrives. It is one flush and one replay behind the end of the log, so it commits about when the term is confirmed. |
+
+The master keeps each voter's highest sent vote for the whole term. Its current votes would not do: it drops those of a node that restarts, after a remote site has counted them.
+With `shares_votes_between_sites`, followers have votes that the master never saw, so the read index stays the end of the log.
+
 ## The idle read
 
 Three timers each spaced requests by 1 ms, to batch them under load: the network thread's wake-up, a follower's request, and the master's round of confirmations.

@@ -64,6 +64,22 @@ Two more patterns were added to that rule:
   decrement now runs once for each round trip, as in PostgreSQL; before, it had no such bound, and failed only at zero.
 - An increment that a later statement reads back. The lock is taken at that read, which costs a round trip. pgbench does this in every transaction, so a connection remembers the table, and its next block locks at its first query.
 
+## Blocks that race for one key
+
+Django's `get_or_create` inserts in a block of its own, and expects 23505 from the loser of a race. The loser got 40001 at `COMMIT`, which Django does not retry. So did `ON CONFLICT DO NOTHING`, an upsert with
+`RETURNING id`, two deletions of one row, and `update_or_create`.
+
+| option | consequence |
+| --- | --- |
+| `COMMIT` reports the 23505 of the repetition. | A client that catches it around the `INSERT`, and retries 40001, gets an error that it does not handle. It does nothing for the other patterns. |
+| Every `INSERT` locks its keys. | One more round trip for each. |
+| The first statement runs, locks and runs again, as an `UPDATE` does. | Each execution draws a serial key, so keys would go 2, 4, 6, and each draw may wait for a reservation. |
+| **A *trial* execution of the first statement finds the keys.** | It runs on the node's own snapshot, draws nothing, and stops if it is not short. The locks share the round trip of the read index. |
+
+A connection remembers the last table that had no key to lock, and skips the trial there. A plain `INSERT` does not lock its primary key: that key is nearly always new, and every inserting block would pay for a trial and a lock.
+
+`update_or_create` reads the row's absence first, so a lock at its `INSERT` comes too late. The front end does not know which key a query has searched, but racing calls send the same text and parameters, and their hash is the lock.
+
 ## Mistakes in the first version
 
 - **A statement could run for ever.** Each repetition opened a new snapshot and drew new random values, so a random advisory key needed another lock each time. By reading, so could the newest row of a fast-growing table; a test did not show that.

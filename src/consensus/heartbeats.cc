@@ -11,7 +11,8 @@ constexpr size_t kMaxAnsweredReadCount = 4096;
 }  // namespace
 
 void Heartbeats::on_read_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request) {
-  reads_.push_back({from, incarnation, request.id, replicator_.get_commit_bound(), context_.log.get_end().index, round_ + 1});
+  reads_.push_back({from, incarnation, request.id, replicator_.get_commit_bound(),
+                    context_.log.get_end().index, round_ + 1});
 }
 
 void Heartbeats::run_timers() {

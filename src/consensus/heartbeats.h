@@ -32,7 +32,7 @@ class Heartbeats {
     Incarnation incarnation;
     uint64_t id = 0;
     Index index;
-    Index end_index;  // Of the log at its arrival.
+    Index end_index;     // Of the log at its arrival.
     uint64_t round = 0;  // The first one sent after its arrival.
   };
 

@@ -107,13 +107,18 @@ TEST_F(SharedVotesTest, ReadTakesOneRoundTripBesideABatchThatNoFollowerHasExecut
   const LogPosition write = *get_node("a1").submit_write(0);
   cluster_->run_for(5ms);
   for (const char* name : {"a1", "a2", "b1"}) EXPECT_LE(measure_read(name), 12ms) << name;
+  EXPECT_LE(measure_read("c1"), 42ms);
   EXPECT_LT(cluster_->get_commit_index(), write.index);
 }
 
 // The master drops the vote of a2 when it restarts, but site b has counted that vote.
 TEST_F(SharedVotesTest, ReadSeesACommitByAVoteThatTheMasterHasDropped) {
   const LogPosition write = commit_in_site_b_alone();
-  get_node("a2").conditions.is_executor_stopped = true;
+  get_network().should_drop = [this, should_drop = get_network().should_drop](NodeId from, NodeId to,
+                                                                              const Message& message) {
+    return should_drop(from, to, message) ||
+           (is_one_of(from, "a2") && has_body<consensus::Acknowledgement>(message));
+  };
   restart_processes("a2");
   cluster_->run_for(150ms);
   ASSERT_EQ(cluster_->find_master(), &get_node("a1"));
@@ -121,11 +126,12 @@ TEST_F(SharedVotesTest, ReadSeesACommitByAVoteThatTheMasterHasDropped) {
   EXPECT_EQ(measure_read("c1", 120ms), 120ms);
 }
 
+// The index is lowered after a heartbeat's interval and its round trip to site c.
 TEST_F(SharedVotesTest, ReadDoesNotWaitForABatchThatNoRemoteSiteHasExecuted) {
   for (Node* node : cluster_->get_nodes("b1 b2 c1 c2")) node->conditions.is_executor_stopped = true;
   const LogPosition write = *get_node("a1").submit_write(0);
   cluster_->run_for(5ms);
-  for (const char* name : {"a1", "a2", "b1", "c1"}) EXPECT_LE(measure_read(name), 101ms) << name;
+  for (const char* name : {"a1", "a2", "b1", "c1"}) EXPECT_LE(measure_read(name), 131ms) << name;
   EXPECT_LT(cluster_->get_commit_index(), write.index);
 }
 

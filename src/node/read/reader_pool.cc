@@ -9,6 +9,7 @@
 #include "execution/master/request_retention.h"
 #include "node/interrupt.h"
 #include "node/read/query_stream.h"
+#include "sql/locks/lock_probe.h"
 #include "sql/request_ids/request_record.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
@@ -282,9 +283,10 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
   int64_t draw_sequence_value(std::string_view name) override {
-    return draw_cached_value(name, std::nullopt).value;
+    return is_trial() ? draw_trial_value(name) : draw_cached_value(name, std::nullopt).value;
   }
   int64_t draw_key(std::string_view name, sql::KeyDraw draw) override {
+    if (is_trial()) return draw_trial_value(name);
     const auto [counter, is_new] = snapshot_counters_.try_emplace(std::string(name));
     if (is_new) counter->second = execution::read_sequence_counter(*records_, name);
     const auto [value, key_index] =
@@ -296,6 +298,11 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     has_drawn_key_ = true;
     key_draws_ = {.key_index = key_draws_ ? std::min(key_draws_->key_index, key_index) : key_index};
     return value;
+  }
+  bool is_trial() const { return lock_probe_ != nullptr && lock_probe_->is_trial(); }
+  // No row of the snapshot has drawn it.
+  int64_t draw_trial_value(std::string_view name) {
+    return execution::read_sequence_counter(*records_, name) + ++trial_draw_count_;
   }
   SequenceCache::DrawnValue draw_cached_value(std::string_view name,
                                               const std::optional<SequenceCache::KeyOrder>& order) {
@@ -329,7 +336,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     check_deadline(now);
     if (sql::MemoryBudget::is_preempted()) throw make_pool_exhausted_error();
     const TimePoint started_at = is_read() ? opened_at_ : statement_started_at_;
-    if (++check_count_ >= kSlowCheckCount && now - started_at > kSlowDuration) require_permit(now);
+    if (++check_count_ < kSlowCheckCount) return;
+    if (is_trial()) throw SqlException(sqlstate::kQueryCanceled, "the trial execution is not short");
+    if (now - started_at > kSlowDuration) require_permit(now);
   }
 
   ReaderPool& pool_;
@@ -354,6 +363,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   const TimePoint opened_at_ = Clock::now();
   TimePoint statement_started_at_;
   int64_t check_count_ = 0;
+  int64_t trial_draw_count_ = 0;
   bool has_permit_ = use_ == SnapshotUse::kPostponedRead;
   bool is_postponed_ = false;
   bool has_block_state_ =

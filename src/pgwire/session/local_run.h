@@ -14,6 +14,10 @@ struct LockingStatement {
   bool lists_changed_rows = false;         // For a later statement that reads them back.
   std::vector<sql::Lock> read_back_locks;  // Of such rows. They are implicit.
   bool is_contended = false;               // `read_back_locks` are from ContendedRows instead.
+  // It is a block's first write, and a trial execution finds its implicit locks. See Transaction::plan_trial.
+  bool has_trial = false;
+  bool locks_new_primary_keys = false;
+  bool locks_empty_result = false;  // If it locks no row, it excludes the equal statements of other blocks.
   bool is_read = false;
   bool reads_activity = false;
   std::chrono::milliseconds timeout{0};  // lock_timeout

@@ -212,6 +212,10 @@ class Transaction {
   void record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed);
   void choose_implicit_locks(std::string_view text, const sql::ParsedStatement& parsed,
                              LockingStatement& locking);
+  void plan_trial(const sql::Statement& statement, const sql::ParsedStatement& parsed,
+                  LockingStatement& locking) const;
+  uint64_t hash_insert_target(std::string_view text, const LockingStatement& locking) const;
+  Task<LocalRunResult> run_after_trial(LocalRun run, LockingStatement locking, node::SnapshotRequest request);
   void list_updated_rows(const sql::LockProbe& probe);
   Task<LocalRunResult> run_with_locks(LocalRun run, node::SnapshotRequest request);
   Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking,
@@ -239,6 +243,8 @@ class Transaction {
   Index undo_index_;
   // The table that the connection's blocks read back after they update it, or empty.
   std::string read_back_table_;
+  // The hash_insert_target of the last trial that met a table without keys to lock.
+  uint64_t keyless_target_hash_ = 0;
   // Whether the block of the last commit had run statements in earlier round trips.
   bool was_block_interactive_ = false;
   // Whether the last commit failed in a statement of its block, and not as a whole.

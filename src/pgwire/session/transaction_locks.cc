@@ -4,6 +4,7 @@
 
 #include "pgwire/session/transaction.h"
 #include "sql/locks/lock_answers.h"
+#include "sql/locks/lock_functions.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -14,6 +15,7 @@ using sql::StatementKind;
 // doubles it.
 constexpr size_t kExtraCandidateCount = 32;
 constexpr size_t kMaxCandidateDoublingCount = 9;
+constexpr size_t kMaxTrialBytes = 64 * kKiB;
 
 // `word` is in lower case.
 bool contains_word(std::string_view text, std::string_view word) {
@@ -22,6 +24,13 @@ bool contains_word(std::string_view text, std::string_view word) {
 
 bool may_read_table(const sql::ParsedStatement& parsed, std::string_view text) {
   return parsed.locking != sql::Locking::kAdvisory || contains_word(text, "from");
+}
+
+// Every node computes the same lock.
+sql::Lock make_statement_lock(const sql::Statement& statement) {
+  sql::Row parts = statement.parameters;
+  parts.emplace_back(statement.text);
+  return {{.value = sql::hash_row_key(parts)}, sql::LockMode::kNoKeyUpdate};
 }
 
 // Whether the master could not give a more definite answer than this error of a run that only acquires locks.
@@ -61,14 +70,22 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
   if (is_writable_block && !locking.reads_activity) {
     choose_implicit_locks(statement.text, parsed, locking);
     ContendedRows& contended = *context_.resources.contended_rows;
-    if (!state_.has_used_snapshot && state_.deferred_settings.is_empty && contended.has_rows(Clock::now())) {
+    const bool is_first = !state_.has_used_snapshot && state_.deferred_settings.is_empty;
+    if (is_first && contended.has_rows(Clock::now())) {
       const uint64_t statement_hash = ContendedRows::hash_statement(statement);
       locking.read_back_locks = contended.list_rows(statement_hash, Clock::now());
       locking.is_contended = !locking.read_back_locks.empty();
       if (locking.is_contended) state_.contended_hash = statement_hash;
     }
+    // These locks share the round trip of the read index.
+    if (is_first && context_.settings.get_values().is_linearizable) {
+      plan_trial(statement, parsed, locking);
+      locking.locks_empty_result =
+          is_read && parsed.locking == sql::Locking::kRows && contains_word(statement.text, "update") &&
+          !contains_word(statement.text, "nowait") && !contains_word(statement.text, "skip");
+    }
   }
-  if (is_explicit || locking.locks_changed_rows || locking.lists_changed_rows ||
+  if (is_explicit || locking.has_trial || locking.locks_changed_rows || locking.lists_changed_rows ||
       !locking.read_back_locks.empty() || locking.reads_activity ||
       (is_writable_block && parsed.kind == StatementKind::kCall))
     state_.deferred_locking.push_back(std::move(locking));
@@ -96,6 +113,74 @@ void Transaction::choose_implicit_locks(std::string_view text, const sql::Parsed
   locking.locks_changed_rows =
       is_first ? parsed.returns_changed_rows || parsed.tests_assigned_column || expects_read_back
                : parsed.returns_changed_rows && parsed.reads_assigned_column;
+}
+
+// Of two blocks that insert one unique value or delete one row, the second would get 40001 at COMMIT. With a
+// lock it waits, and its statement gives PostgreSQL's 23505 or row count. A wrong choice here costs only time
+// or a 40001. See journal/locks.md.
+void Transaction::plan_trial(const sql::Statement& statement, const sql::ParsedStatement& parsed,
+                             LockingStatement& locking) const {
+  if (locking.is_explicit || locking.locks_changed_rows || locking.is_contended ||
+      (parsed.verb != "INSERT" && parsed.verb != "DELETE"))
+    return;
+  const std::string_view text = statement.text;
+  if (parsed.verb == "INSERT") {
+    const bool skips_conflicts = contains_word(text, "nothing");
+    locking.locks_new_primary_keys = skips_conflicts || contains_word(text, "returning");
+    if (hash_insert_target(text, locking) == keyless_target_hash_) return;
+    // An upsert has the same reply whichever block is first. A trial's values of nextval are not the real
+    // ones.
+    if ((!skips_conflicts && contains_word(text, "conflict")) || contains_word(text, "or replace") ||
+        contains_word(text, "nextval"))
+      return;
+  }
+  locking.has_trial = pgwire::estimate_bytes(statement) <= kMaxTrialBytes;
+}
+
+// Covers the text up to the first parenthesis, which usually ends with the table's name.
+uint64_t Transaction::hash_insert_target(std::string_view text, const LockingStatement& locking) const {
+  return absl::HashOf(text.substr(0, text.find('(')), locking.locks_new_primary_keys,
+                      context_.resources.database.get_schema_version());
+}
+
+// The trial runs on whatever this node has. The statement itself runs once, when it has its locks and its
+// read index.
+Task<LocalRunResult> Transaction::run_after_trial(LocalRun run, LockingStatement locking,
+                                                  node::SnapshotRequest request) {
+  SessionLocks& locks = context_.locks;
+  const std::shared_ptr<sql::LockProbe> probe =
+      locks.make_probe({.locks_changed_rows = true,
+                        .locks_new_primary_keys = locking.locks_new_primary_keys,
+                        .is_trial = true});
+  node::SnapshotRequest trial_request = request;
+  trial_request.is_linearizable = false;
+  trial_request.use = node::SnapshotUse::kLookup;
+  auto run_trial = [trial = LocalRun{.user = run.user, .statements = run.statements, .lock_probe = probe}](
+                       node::LocalTransaction& transaction) mutable {
+    return execute_local_run(transaction, std::move(trial)).commit_index;
+  };
+  co_await context_.client.run_once(std::move(trial_request), std::move(run_trial));
+  if (probe->has_keyless_table()) keyless_target_hash_ = hash_insert_target(run.statements[0].text, locking);
+  std::optional<node::AcquireLocks> missing = locks.find_missing_locks(*probe);
+  probe->drop_knowledge();
+  if (!missing) co_return co_await run_attempt(std::move(run), std::move(request));
+
+  {
+    bool has_failed = true;
+    const absl::Cleanup end_acquisition = [&] { locks.release_statement_locks(has_failed); };
+    missing->timeout_ms = locking.timeout.count();
+    missing->holds_load = !state_.loads.empty();
+    locks.start_acquisition(std::move(*missing), request.interrupt);
+    const Index read_index = co_await context_.client.wait_for_snapshot(request);
+    const SessionLocks::Acquisition acquisition = co_await locks.finish_acquisition();
+    request.min_commit_index = std::max({request.min_commit_index, read_index, acquisition.release_index});
+    locks.apply_calls(*probe);
+    has_failed = false;
+  }
+  const bool is_linearizable = std::exchange(request.is_linearizable, false);
+  LocalRunResult result = co_await run_attempt(std::move(run), std::move(request));
+  state_.is_snapshot_linearizable |= is_linearizable;
+  co_return result;
 }
 
 void Transaction::list_updated_rows(const sql::LockProbe& probe) {
@@ -199,8 +284,10 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
       const LockingStatement* entry =
           locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
       single.is_unrepeatable = entry != nullptr && entry->reads_activity;
-      if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows &&
-          !entry->is_explicit && !entry->is_contended) {
+      if (entry != nullptr && entry->has_trial) {
+        part = co_await run_after_trial(std::move(single), *entry, request);
+      } else if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows &&
+                 !entry->is_explicit && !entry->is_contended) {
         const std::shared_ptr<sql::LockProbe> probe = single.lock_probe =
             context_.locks.make_probe({.locks_changed_rows = true});
         part = co_await run_attempt(std::move(single), request);
@@ -270,6 +357,9 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
     locks.check_lease();
     for (sql::Lock& lock : take_key_locks())
       run.lock_probe->add_implicit_lock(key_locks.emplace_back(std::move(lock)));
+    // Its block probably inserts the row next.
+    if (locking.locks_empty_result && run.lock_probe->get_calls().empty() && !result.command.error)
+      run.lock_probe->add_implicit_lock(make_statement_lock(run.statements[0]));
     std::optional<node::AcquireLocks> missing = locks.find_missing_locks(*run.lock_probe);
     if (!missing && !needs_read_index) break;
     const size_t skip_call_count = run.lock_probe->count_calls(sql::LockWait::kSkip);

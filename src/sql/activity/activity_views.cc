@@ -106,7 +106,7 @@ Row make_lock_row(const LockActivity& entry, const SessionActivity* session) {
                                                 : "ExclusiveLock",
           int64_t{entry.is_granted},
           int64_t{0},
-          is_row ? Value(key.table) : Value(),
+          key.table.empty() ? Value() : Value(key.table),
           is_row ? Value(key.value) : Value()};
 }
 

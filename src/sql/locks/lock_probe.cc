@@ -64,10 +64,11 @@ void LockProbe::unlock_all() {
   add_call({Action::kUnlockAll});
 }
 
-void LockProbe::lock_changed_row(Lock lock) {
-  if (++changed_row_count_ <= kMaxImplicitLockCount) return add_implicit_lock(std::move(lock));
+bool LockProbe::count_changed_row() {
+  if (++changed_row_count_ <= kMaxImplicitLockCount) return true;
   options_.locks_changed_rows = false;
   std::erase_if(calls_, [](const Call& call) { return call.wait == LockWait::kImplicit; });
+  return false;
 }
 
 void LockProbe::add_call(Call call) {

@@ -46,7 +46,10 @@ class LockProbe {
   struct Options {
     std::shared_ptr<const HeldLocks> held;
     std::shared_ptr<const LockSet> refused;  // Since the statement began.
-    bool locks_changed_rows = false;
+    bool locks_changed_rows = false;         // And the unique keys of the inserted ones.
+    bool locks_new_primary_keys = false;
+    // The execution will be discarded. So it consumes no sequence value, and fails if it is not short.
+    bool is_trial = false;
     // If it is not 0, the execution only lists this many unknown rows of SKIP LOCKED, by skipping them, or
     // keys of pg_try_advisory_lock, by returning false.
     size_t candidate_count = 0;
@@ -63,14 +66,20 @@ class LockProbe {
   void unlock_all();
 
   bool locks_changed_rows() const { return options_.locks_changed_rows; }
-  void lock_changed_row(Lock lock);
+  bool locks_new_primary_keys() const { return options_.locks_new_primary_keys; }
+  bool is_trial() const { return options_.is_trial; }
+  // Returns false, and drops all implicit locks, past kMaxImplicitLockCount.
+  bool count_changed_row();
+  // The execution has inserted into a table that has no key to lock.
+  void record_keyless_table() { has_keyless_table_ = true; }
+  bool has_keyless_table() const { return has_keyless_table_; }
   void add_implicit_lock(Lock lock) { add_call({.lock = std::move(lock), .wait = LockWait::kImplicit}); }
 
   // In the order of the execution.
   const std::vector<Call>& get_calls() const { return calls_; }
   size_t count_calls(LockWait wait) const { return std::ranges::count(calls_, wait, &Call::wait); }
   bool is_known(const Lock& lock) const;
-  // Afterwards only get_calls may be called.
+  // Afterwards only the calls may be read.
   void drop_knowledge() { options_ = {}; }
 
  private:
@@ -83,6 +92,7 @@ class LockProbe {
   size_t listed_candidate_count_ = 0;
   absl::flat_hash_map<Lock, int64_t> session_counts_;  // Of the locks that calls have named.
   bool has_unlocked_all_ = false;
+  bool has_keyless_table_ = false;
 };
 
 }  // namespace quorate::sql
