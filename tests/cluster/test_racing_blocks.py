@@ -85,10 +85,12 @@ def test_one_of_the_racing_statements_changes_the_row(cluster, connection, tags,
 
 
 def test_racing_upserts_return_one_id(cluster, tags):
+    statement = f"""INSERT INTO {tags} (name) VALUES (%s)
+                    ON CONFLICT (owner, name) DO UPDATE SET name = excluded.name RETURNING id"""
+
     def upsert(client, key):
         with client.transaction():
-            return client.execute(f"""INSERT INTO {tags} (name) VALUES (%s) ON CONFLICT (owner, name)
-                                      DO UPDATE SET name = excluded.name RETURNING id""", [str(key)]).fetchone()
+            return client.execute(statement, [str(key)]).fetchone()
 
     assert [len(set(ids)) for ids in race_clients(cluster, upsert)] == [1] * KEY_COUNT
 
@@ -103,7 +105,8 @@ def test_update_or_create_counts_every_call(cluster, connection, tags):
                 client.execute(f"UPDATE {tags} SET use_count = use_count + 1 WHERE id = %s", row)
 
     race_clients(cluster, update_or_create)
-    assert connection.execute(f"SELECT use_count FROM {tags}").fetchall() == [(len(cluster.nodes),)] * KEY_COUNT
+    counts = connection.execute(f"SELECT use_count FROM {tags}").fetchall()
+    assert counts == [(len(cluster.nodes),)] * KEY_COUNT
 
 
 def test_trial_execution_consumes_no_key(connection, tags):
