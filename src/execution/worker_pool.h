@@ -78,7 +78,8 @@ class WorkerPool {
   void run_tasks(Worker& worker);
   void record_task_time(Duration task_time);
   void spin_until_ready();
-  size_t count_busy_workers() const;
+  size_t count_busy_workers(size_t end_index = SIZE_MAX) const;
+  Worker* select_successor(Worker& worker);
   Worker& start_worker();
   Worker* activate_worker();
 

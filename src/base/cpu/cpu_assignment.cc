@@ -55,6 +55,7 @@ struct alignas(64) PollingState {
 PollingState polling;
 std::atomic<bool> is_shedding_load = false;
 std::atomic<double> stolen_share = 0;
+std::atomic<size_t> reserved_cpu_count = 0;
 thread_local size_t current_worker_index = kNoWorker;
 
 Seconds read_cpu_clock(clockid_t clock_id) {
@@ -250,6 +251,7 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count);
     get_assignment().update_polling(plan);
     polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
+    reserved_cpu_count = reserved_count;
     reserved_gauge.Set(static_cast<double>(reserved_count));
   }
 }
@@ -322,6 +324,10 @@ bool may_worker_poll() {
 
 bool may_network_poll() {
   return polling.is_beneficial && polling.lender_index != kNoWorker && !polling.is_lender_active;
+}
+
+size_t get_reserved_cpu_count() {
+  return reserved_cpu_count;
 }
 
 double get_stolen_cpu_share() {

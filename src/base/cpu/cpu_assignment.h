@@ -56,6 +56,9 @@ inline void pause_polling() {
   for (int count = 0; count < kPauseCount; ++count) boost::atomics::detail::pause();
 }
 
+// The workers with a lower index have a CPU to themselves.
+size_t get_reserved_cpu_count();
+
 // Of the process's CPUs, the share of the last seconds that the hypervisor has withheld. 0 while the process
 // is idle.
 double get_stolen_cpu_share();
