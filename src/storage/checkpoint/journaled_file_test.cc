@@ -23,10 +23,10 @@ PageStoreOptions make_options(const std::filesystem::path& directory = kDirector
 }
 
 // Without a layout ID, each checkpoint would first write the journal back.
-void write_checkpoint(PageStore& store) {
+void write_checkpoint(PageStore& store, const PaceFunction& pace = skip_pacing) {
   store.begin_checkpoint(
       {.position = {store.open_committed_snapshot().get_index(), Term{1}}, .layout_id = kInitialLayoutId});
-  store.write_checkpoint(skip_pacing);
+  store.write_checkpoint(pace);
 }
 
 void overwrite_pages(PageStore& store, PageModel& model, uint64_t new_value, size_t stride = 1) {
@@ -96,6 +96,28 @@ TEST(JournaledFileTest, SurvivesPowerLossDuringCheckpointsAndPartialWriteBacks) 
       }
     }
   }
+}
+
+// The checkpointer waits while the progress is ahead of its schedule, which ends at 1.
+TEST(JournaledFileTest, CheckpointProgressEndsAtOneAlthoughTheIndexAddsPages) {
+  SimulatedFileSystem disk(1);
+  PageStore store(disk, make_options());
+  const PageModel model = fill_journal(store);
+  double max_progress = 0;
+  const auto record_progress = [&](size_t) {
+    max_progress = std::max(max_progress, store.get_checkpoint_progress());
+    return true;
+  };
+  // With one of these counts, a batch of writes ends within the index.
+  for (size_t count = kPageCount - 32; count < kPageCount; ++count) {
+    PageChanges changes;
+    for (const auto& [number, value] : model) {
+      if (changes.written.size() < count) changes.written.push_back(make_page_write(number, value + count));
+    }
+    commit_changes(store, std::move(changes));
+    write_checkpoint(store, record_progress);
+  }
+  EXPECT_EQ(max_progress, 1);
 }
 
 TEST(JournaledFileTest, ReusedPageIsNotReplacedByItsVersionInTheJournal) {
