@@ -40,9 +40,10 @@ void purge_free_memory() {
 MemoryGuard::MemoryGuard(const MemoryShares& shares, storage::PageStore& pages)
     : shares_(shares),
       pages_(pages),
-      heap_reserve_({.reserve_bytes = shares.heap_reserve_bytes,
-                     .expected_bytes = pages.get_file_bytes() > shares.limit_bytes ? shares.page_cache_bytes : 0,
-                     .is_loaded = [&pages] { return pages.get_loader().is_disk_busy(Clock::now()); }}),
+      heap_reserve_(
+          {.reserve_bytes = shares.heap_reserve_bytes,
+           .expected_bytes = pages.get_file_bytes() > shares.limit_bytes ? shares.page_cache_bytes : 0,
+           .is_loaded = [&pages] { return pages.get_loader().is_disk_busy(Clock::now()); }}),
       thread_(start_thread("memory_guard", [this] {
         if (mallctl == nullptr) return;
         set_max_resident_bytes(shares_.limit_bytes - shares_.margin_bytes / 4 * 3);

@@ -25,7 +25,8 @@ using Chunks = std::array<char*, kChunkCount>;
 
 // Frees the result of malloc, and returns the start of its first kernel page. jemalloc adds a random offset.
 char* release_chunk(void* allocation) {
-  char* const chunk = static_cast<char*>(allocation) - reinterpret_cast<uintptr_t>(allocation) % kKernelPageBytes;
+  char* const chunk =
+      static_cast<char*>(allocation) - reinterpret_cast<uintptr_t>(allocation) % kKernelPageBytes;
   std::free(allocation);
   return chunk;
 }
@@ -58,7 +59,8 @@ void HeapReserve::run_loop() {
   size_t expected_bytes = next_expected == nullptr ? 0 : options_.expected_bytes;
   Chunks chunks{};
   for (Duration interval = kRefillInterval; wakeup_.wait(interval);) {
-    const Chunks earlier_chunks = std::exchange(chunks, is_paused_ ? Chunks() : find_free_chunks(chunk_bytes));
+    const Chunks earlier_chunks =
+        std::exchange(chunks, is_paused_ ? Chunks() : find_free_chunks(chunk_bytes));
     interval = chunks == earlier_chunks ? kIdleRefillInterval : kRefillInterval;
     if (is_paused_) {
       expected_bytes = 0;

@@ -43,7 +43,8 @@ void LoadingQueue::poll() {
 
 bool LoadingQueue::is_releasable(const Item& item, TimePoint now) const {
   return item.ticket == nullptr ||
-         now - item.pushed_at >= (item.ticket->is_part_complete(item.part_index) ? options_.min_wait : options_.max_wait);
+         now - item.pushed_at >=
+             (item.ticket->is_part_complete(item.part_index) ? options_.min_wait : options_.max_wait);
 }
 
 void LoadingQueue::release_items() {
