@@ -6,6 +6,7 @@
 #include "dialect/functions/functions.h"
 #include "dialect/functions/key_casts.h"
 #include "dialect/functions/locale_collations.h"
+#include "sqlite/hash_table_binding.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/row_function_binding.h"
 #include "sqlite/sqlite_value.h"
@@ -104,16 +105,6 @@ int compare_texts(void* collation, int left_size, const void* left, int right_si
       {static_cast<const char*>(right), static_cast<size_t>(right_size)});
 }
 
-// See patches/sqlite/hash-aggregation.patch.
-int allows_hashing(const char* name) noexcept {
-  const auto is_bounded = [&](const AggregateFunction& function) {
-    return function.has_bounded_state && function.name == name;
-  };
-  return name == std::string_view("quorate_numeric") || name == std::string_view(kPaddedCollation.name) ||
-         is_enum_type(parse_declared_type(name).type) ||
-         std::ranges::any_of(get_aggregate_functions(), is_bounded);
-}
-
 template <auto kFind>
 const char* find_for_declared_types(const char* child_type, const char* parent_type) noexcept {
   return kFind(parse_declared_type(child_type), parse_declared_type(parent_type));
@@ -177,9 +168,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
     const int code = sqlite3_set_clientdata(handle, name, reinterpret_cast<void*>(find), nullptr);
     if (code != SQLITE_OK) return code;
   }
-  const int code =
-      sqlite3_set_clientdata(handle, "allows_hashing", reinterpret_cast<void*>(allows_hashing), nullptr);
-  if (code != SQLITE_OK) return code;
+  if (const int code = bind_hash_tables(handle); code != SQLITE_OK) return code;
   return bind_row_functions(handle, exception);
 }
 
