@@ -142,6 +142,25 @@ TEST_P(HashJoinTest, HashTablesChangeNoResult) {
   EXPECT_GT(hashed_count, kQueryCount / 4);
 }
 
+TEST_P(HashJoinTest, RepeatedRangeIsNotScannedForEachRow) {
+  const int row_count = 500 * GetParam();
+  run_sql(fmt::format("CREATE TABLE t (tenant INT, id INT, k INT, PRIMARY KEY (tenant, id)); "
+                      "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "
+                      "INSERT INTO t SELECT i % 3, i, i FROM n",
+                      row_count - 1));
+  for (const char* query :
+       {"SELECT count(*) FROM t x LEFT JOIN t y ON y.tenant = x.tenant AND y.k = x.id",
+        "SELECT count(*) FROM t x WHERE EXISTS (SELECT 1 FROM t y WHERE y.tenant = x.tenant AND y.k = x.id)",
+        "SELECT count((SELECT min(id) FROM t y WHERE y.tenant = x.tenant AND y.k = x.id)) FROM t x"}) {
+    sqlite3_stmt* statement = nullptr;
+    ASSERT_EQ(sqlite3_prepare_v2(handle_.get(), query, -1, &statement, nullptr), SQLITE_OK);
+    EXPECT_EQ(sqlite3_step(statement), SQLITE_ROW);
+    EXPECT_EQ(sqlite3_column_int(statement, 0), row_count);
+    EXPECT_LT(sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, 0), 150 * row_count) << query;
+    sqlite3_finalize(statement);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, HashJoinTest, testing::Range(1, 13));
 
 }  // namespace

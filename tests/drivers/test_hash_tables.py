@@ -5,6 +5,9 @@ import random
 import psycopg
 import pytest
 
+from support.sql import expect_sqlstate
+from timing.reports import read_workload
+
 ROW_COUNT = 150_000
 AGGREGATES = """count(*), count(note) FILTER (WHERE id % 3 = 0), sum(id), sum(amount), avg(amount),
                 min(note), max(wide), sum(ratio), bool_or(id % 7 = 0), var_pop(id), bit_or(id)"""
@@ -83,3 +86,37 @@ def test_groups_whose_maximum_grows_fit_the_working_memory(start_cluster):
     assert node.query(
         "SELECT sum(length(longest)) FROM (SELECT max(repeat('x', g / 20000 * 2000)) AS longest"
         " FROM generate_series(0, 39999) g GROUP BY g % 20000) groups") == [(40_000_000,)]
+
+
+def test_joins_of_one_tenant_equal_those_of_postgres(servers):
+    statements, queries = read_workload("tenants", scale=3)
+    quorate, postgres = servers
+    for statement in statements + [query for _, query in queries] + ["TABLE lines", "TABLE payments"]:
+        cursors = [connection.execute(statement) for connection in (quorate, postgres)]
+        rows, expected_rows = (sorted(cursor.fetchall(), key=repr) if cursor.description else cursor.rowcount
+                               for cursor in cursors)
+        assert rows == expected_rows, statement
+
+
+def test_join_larger_than_the_working_memory_writes_the_same_pages_on_all_nodes(start_cluster):
+    row_count = 20_000
+    cluster = start_cluster("--layout", "3", "--memory-limit", "256MiB")
+    join = """SELECT a.id, length(b.note) + b.id AS total FROM notes a
+              JOIN notes b ON b.tenant = a.tenant AND b.n = a.id WHERE a.tenant = 1"""
+    with cluster.nodes[0].connect() as connection:
+        connection.execute(f"""
+            CREATE TABLE notes (tenant INT, id INT, n INT, note TEXT, PRIMARY KEY (tenant, id));
+            INSERT INTO notes SELECT 1, i, i / 2, repeat('x', 100) FROM generate_series(0, {row_count - 1}) i;
+            CREATE TABLE totals (id INT, total INT)""")
+        assert "HASH" in str(connection.execute(f"EXPLAIN QUERY PLAN {join}").fetchall())
+        connection.execute(f"INSERT INTO totals {join}")
+        wide_join = """SELECT sum(length(b.note)) FROM notes a
+                       LEFT JOIN (SELECT n, repeat(note, 20) AS note FROM notes LIMIT 99999) b ON b.n = a.id"""
+        assert connection.execute(wide_join).fetchall() == [(2000 * row_count,)]
+        connection.execute("SET statement_timeout = '200ms'")
+        with expect_sqlstate("57014"):  # It replays 20,000 rows for each of 400 million pairs.
+            connection.execute("""SELECT count(*) FROM notes a JOIN notes b ON b.note = a.note
+                                  JOIN notes c ON c.note = b.note""")
+    # The cluster's end checks that no node has diverged.
+    for node in cluster.nodes:
+        assert node.query("TABLE totals") == [(index // 2, 100 + index) for index in range(row_count)]
