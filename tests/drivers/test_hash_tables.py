@@ -101,8 +101,9 @@ def test_joins_of_one_tenant_equal_those_of_postgres(servers):
 def test_join_larger_than_the_working_memory_writes_the_same_pages_on_all_nodes(start_cluster):
     row_count = 20_000
     cluster = start_cluster("--layout", "3", "--memory-limit", "256MiB")
-    join = """SELECT a.id, length(b.note) + b.id AS total FROM notes a
-              JOIN notes b ON b.tenant = a.tenant AND b.n = a.id WHERE a.tenant = 1"""
+    join = f"""SELECT a.id, length(b.note) + b.id AS total FROM notes a
+               LEFT JOIN notes b ON b.tenant = a.tenant AND b.n = a.id
+               WHERE a.tenant = 1 AND a.id < {row_count // 2}"""
     with cluster.nodes[0].connect() as connection:
         connection.execute(f"""
             CREATE TABLE notes (tenant INT, id INT, n INT, note TEXT, PRIMARY KEY (tenant, id));
@@ -117,6 +118,6 @@ def test_join_larger_than_the_working_memory_writes_the_same_pages_on_all_nodes(
         with expect_sqlstate("57014"):  # It replays 20,000 rows for each of 400 million pairs.
             connection.execute("""SELECT count(*) FROM notes a JOIN notes b ON b.note = a.note
                                   JOIN notes c ON c.note = b.note""")
-    # The cluster's end checks that no node has diverged.
     for node in cluster.nodes:
         assert node.query("TABLE totals") == [(index // 2, 100 + index) for index in range(row_count)]
+    cluster.check_no_divergence()
