@@ -181,7 +181,8 @@ TEST_F(DirectStatementTest, KeepsPagesThatTheCacheEvictsMeanwhile) {
       database_.store.withhold_memory(byte_count);
   };
   const auto read_all = [&] {
-    EXPECT_EQ(database_.read("SELECT count(*) FROM numbers a JOIN numbers b ON b.id = 5001 - a.id "
+    // Without the hint, SQLite would take over, to cache the rows of b.
+    EXPECT_EQ(database_.read("SELECT count(*) FROM numbers a JOIN numbers b NOT INDEXED ON b.id = 5001 - a.id "
                              "WHERE a.note < b.note"),
               "2500");
   };

@@ -177,8 +177,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
     switch (instruction.opcode) {
       case kNoop:
         break;
-      case kFail:
-        fall_back("error");
+      case kFail:  // A negative count marks a JoinOpen.
+        fall_back(instruction.count < 0 ? "hash join" : "error");
       case kHaltIfNull:
         // This and two other opcodes come in long runs, which need one dispatch.
         for (--next; next->opcode == kHaltIfNull; ++next) {
