@@ -10,7 +10,8 @@ namespace {
 constexpr auto kAlwaysAllowedBytes = static_cast<int64_t>(kMiB);
 constexpr auto kGroupTableBytes = static_cast<int64_t>(32 * kMiB);  // Its limit is the same on all nodes.
 
-// Leaves room for the statement's result and its groups. A suspended query keeps its tables in the portal pool.
+// Leaves room for the statement's result and its groups. A suspended query keeps its tables in the portal
+// pool.
 int may_grow_hash_table(sqlite3_int64 byte_count) noexcept {
   const MemoryShares& shares = get_memory_shares();
   const auto limit_bytes = static_cast<int64_t>(shares.max_working_bytes);

@@ -25,7 +25,8 @@ class HashJoinTest : public testing::TestWithParam<int> {
     sqlite3* handle = nullptr;
     ASSERT_EQ(sqlite3_open(":memory:", &handle), SQLITE_OK);
     handle_.reset(handle);
-    sqlite3_set_clientdata(handle, "may_grow_hash_table", reinterpret_cast<void*>(may_grow_hash_table), nullptr);
+    sqlite3_set_clientdata(handle, "may_grow_hash_table", reinterpret_cast<void*>(may_grow_hash_table),
+                           nullptr);
     sqlite3_set_clientdata(handle, "allows_hashing", reinterpret_cast<void*>(+[](const char* name) {
                              return static_cast<int>(name == std::string_view("RTRIM"));
                            }),
@@ -46,14 +47,16 @@ class HashJoinTest : public testing::TestWithParam<int> {
     const int row_count = std::array{0, 40, 150, 150, 150, 150}[random_() % 6];
     for (int id = 1; id <= row_count; ++id) {
       const std::string key = std::to_string(random_() % 40);
-      run_sql(fmt::format("INSERT INTO {} VALUES ({}, {}, {}, {})", name, id, choose({"0", "0", "0", "1", "NULL"}),
+      run_sql(fmt::format("INSERT INTO {} VALUES ({}, {}, {}, {})", name, id,
+                          choose({"0", "0", "0", "1", "NULL"}),
                           choose({key, key, key, key + ".0", "'" + key + "'", "'" + key + " '", "NULL"}),
                           choose({std::to_string(random_() % 150), key, key, "'A'", "'a'", "NULL"})));
     }
     run_sql(fmt::format("ALTER TABLE {} ADD COLUMN d DEFAULT 7", name));
     for (int number = 0; number < 2; ++number) {
-      run_sql(fmt::format("CREATE INDEX {0}_{1} ON {0} {2}", name, number,
-                          choose({"(g)", "(g, id)", "(g, v DESC)", "(g, v, k)", "(g, v + 1)", "(v) WHERE g = 0"})));
+      run_sql(fmt::format(
+          "CREATE INDEX {0}_{1} ON {0} {2}", name, number,
+          choose({"(g)", "(g, id)", "(g, v DESC)", "(g, v, k)", "(g, v + 1)", "(v) WHERE g = 0"})));
     }
   }
 
@@ -65,14 +68,15 @@ class HashJoinTest : public testing::TestWithParam<int> {
   }
 
   std::string make_condition(const std::string& inner, const std::string& outer) {
-    const std::string key = choose({"{0}.k = {1}.k", "{1}.v = {0}.k", "{0}.k IS {1}.k", "{0}.k + 1 = {1}.id",
-                                    "{0}.id = {1}.v", "{0}.id = {1}.k", "{0}.v = {1}.v AND {0}.k = {1}.k",
-                                    "({0}.k, {0}.d) = ({1}.k, {1}.d)", "{0}.w = {1}.w AND {0}.id % 8 = {1}.id % 8",
-                                    "{0}.k = (SELECT max(z.k) FROM a z WHERE z.id = {1}.id)",
-                                    "({0}.k = {1}.k AND {0}.id > 70 OR {1}.g = 1 AND {0}.k = {1}.k)"});
-    const std::string range = choose({"1", "{0}.g = {1}.g", "{0}.g = {1}.g", "{0}.g = 0", "{0}.g IS {1}.g",
-                                      "{0}.g IN (0, {1}.g)", "{0}.g = {1}.g AND {0}.v > {1}.id % 3", "{0}.id > 9",
-                                      "{0}.g IN (SELECT g FROM b)"});
+    const std::string key =
+        choose({"{0}.k = {1}.k", "{1}.v = {0}.k", "{0}.k IS {1}.k", "{0}.k + 1 = {1}.id", "{0}.id = {1}.v",
+                "{0}.id = {1}.k", "{0}.v = {1}.v AND {0}.k = {1}.k", "({0}.k, {0}.d) = ({1}.k, {1}.d)",
+                "{0}.w = {1}.w AND {0}.id % 8 = {1}.id % 8",
+                "{0}.k = (SELECT max(z.k) FROM a z WHERE z.id = {1}.id)",
+                "({0}.k = {1}.k AND {0}.id > 70 OR {1}.g = 1 AND {0}.k = {1}.k)"});
+    const std::string range =
+        choose({"1", "{0}.g = {1}.g", "{0}.g = {1}.g", "{0}.g = 0", "{0}.g IS {1}.g", "{0}.g IN (0, {1}.g)",
+                "{0}.g = {1}.g AND {0}.v > {1}.id % 3", "{0}.id > 9", "{0}.g IN (SELECT g FROM b)"});
     const std::string filter = choose({"1", "1", "{0}.id % 3 > 0", "length({0}.v) = 2", "{1}.id > {0}.id",
                                        "NOT EXISTS (SELECT 1 FROM c z WHERE z.id = {1}.id + 100)"});
     return fmt::format(fmt::runtime(key + " AND " + range + " AND " + filter), inner, outer);
@@ -98,9 +102,12 @@ class HashJoinTest : public testing::TestWithParam<int> {
         "SELECT x.id, y.id, t.id, t.d, t.w FROM " + tables + third_join + where,
         "SELECT x.id, count(*), max(t.id) FROM " + tables + third_join + where + " GROUP BY x.id",
         "SELECT x.id, y.id FROM " + tables + where + " ORDER BY x.id " + direction + ", y.id LIMIT 200",
-        "SELECT x.id, y.id FROM " + tables + where + " AND " + choose({"", "NOT"}) + " EXISTS (SELECT 1" + subquery + ")",
-        "SELECT x.id, (SELECT " + choose({"count(*)", "min(s.id)", "sum(s.d)"}) + subquery + ") FROM " + tables,
-        "SELECT x.id, (SELECT s.id" + subquery + " ORDER BY s.v " + direction + ", s.id LIMIT 1) FROM " + tables,
+        "SELECT x.id, y.id FROM " + tables + where + " AND " + choose({"", "NOT"}) + " EXISTS (SELECT 1" +
+            subquery + ")",
+        "SELECT x.id, (SELECT " + choose({"count(*)", "min(s.id)", "sum(s.d)"}) + subquery + ") FROM " +
+            tables,
+        "SELECT x.id, (SELECT s.id" + subquery + " ORDER BY s.v " + direction + ", s.id LIMIT 1) FROM " +
+            tables,
     });
   }
 
@@ -108,7 +115,8 @@ class HashJoinTest : public testing::TestWithParam<int> {
     Rows rows;
     const auto add_row = [](void* output, int count, char** values, char** /*names*/) {
       std::string& row = static_cast<Rows*>(output)->emplace_back();
-      for (int index = 0; index < count; ++index) row.append(values[index] != nullptr ? values[index] : "NULL") += '|';
+      for (int index = 0; index < count; ++index)
+        row.append(values[index] != nullptr ? values[index] : "NULL") += '|';
       return 0;
     };
     EXPECT_EQ(sqlite3_exec(handle_.get(), text.c_str(), add_row, &rows, nullptr), SQLITE_OK)
@@ -144,10 +152,11 @@ TEST_P(HashJoinTest, HashTablesChangeNoResult) {
 
 TEST_P(HashJoinTest, RepeatedRangeIsNotScannedForEachRow) {
   const int row_count = 500 * GetParam();
-  run_sql(fmt::format("CREATE TABLE t (tenant INT, id INT, k INT, PRIMARY KEY (tenant, id)); "
-                      "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "
-                      "INSERT INTO t SELECT i % 3, i, i FROM n",
-                      row_count - 1));
+  run_sql(
+      fmt::format("CREATE TABLE t (tenant INT, id INT, k INT, PRIMARY KEY (tenant, id)); "
+                  "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "
+                  "INSERT INTO t SELECT i % 3, i, i FROM n",
+                  row_count - 1));
   for (const char* query :
        {"SELECT count(*) FROM t x LEFT JOIN t y ON y.tenant = x.tenant AND y.k = x.id",
         "SELECT count(*) FROM t x WHERE EXISTS (SELECT 1 FROM t y WHERE y.tenant = x.tenant AND y.k = x.id)",

@@ -54,7 +54,8 @@ int bind_hash_tables(sqlite3* handle) {
   for (const auto& [name, function] :
        {std::pair("allows_hashing", reinterpret_cast<void*>(allows_hashing)),
         std::pair("find_collation_hash", reinterpret_cast<void*>(find_collation_hash))}) {
-    if (const int code = sqlite3_set_clientdata(handle, name, function, nullptr); code != SQLITE_OK) return code;
+    if (const int code = sqlite3_set_clientdata(handle, name, function, nullptr); code != SQLITE_OK)
+      return code;
   }
   return SQLITE_OK;
 }

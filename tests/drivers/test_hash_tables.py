@@ -112,7 +112,8 @@ def test_join_larger_than_the_working_memory_writes_the_same_pages_on_all_nodes(
         assert "HASH" in str(connection.execute(f"EXPLAIN QUERY PLAN {join}").fetchall())
         connection.execute(f"INSERT INTO totals {join}")
         wide_join = """SELECT sum(length(b.note)) FROM notes a
-                       LEFT JOIN (SELECT n, repeat(note, 20) AS note FROM notes LIMIT 99999) b ON b.n = a.id"""
+                       LEFT JOIN (SELECT n, repeat(note, 20) AS note FROM notes LIMIT 99999) b
+                       ON b.n = a.id"""
         assert connection.execute(wide_join).fetchall() == [(2000 * row_count,)]
         connection.execute("SET statement_timeout = '200ms'")
         with expect_sqlstate("57014"):  # It replays 20,000 rows for each of 400 million pairs.

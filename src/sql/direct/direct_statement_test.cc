@@ -182,9 +182,10 @@ TEST_F(DirectStatementTest, KeepsPagesThatTheCacheEvictsMeanwhile) {
   };
   const auto read_all = [&] {
     // Without the hint, SQLite would take over, to cache the rows of b.
-    EXPECT_EQ(database_.read("SELECT count(*) FROM numbers a JOIN numbers b NOT INDEXED ON b.id = 5001 - a.id "
-                             "WHERE a.note < b.note"),
-              "2500");
+    EXPECT_EQ(
+        database_.read("SELECT count(*) FROM numbers a JOIN numbers b NOT INDEXED ON b.id = 5001 - a.id "
+                       "WHERE a.note < b.note"),
+        "2500");
   };
   EXPECT_EQ(count_direct_statements(read_all), 1);
 }
