@@ -34,7 +34,7 @@ def time_query(connection: Connection, query: str, repeat_count: int) -> tuple[f
         start_time = time.perf_counter()
         cursor = connection.execute(query, prepare=False)
         durations.append(time.perf_counter() - start_time)
-    return min(durations) * 1000, cursor.fetchall() if cursor.description else [cursor.rowcount]
+    return min(durations) * 1000, cursor.fetchall() if cursor.description else [(cursor.rowcount,)]
 
 
 def compare_queries(quorate: Connection, postgres: Connection, queries: list[tuple[str, str]],
