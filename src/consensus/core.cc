@@ -366,6 +366,7 @@ Output Core::take_output() {
     }
     components_->run_timers();
   } while (!context.messages_to_self.empty());
+  components_->peers.piggyback_pings();
   context.log.evict_batches();
   if (context.durable != components_->stored_state) {
     components_->stored_state = context.durable;

@@ -12,6 +12,7 @@ constexpr double kFreeStolenShare = 0.2;
 
 constexpr Duration kRoundTripPeriod = 20s;
 constexpr int kMissedPingLimit = 3;
+constexpr int kEarliestPingPercent = 70;  // Of the interval. It lets every second heartbeat take a ping.
 constexpr Duration kPingReplyTimeout = 500ms;
 constexpr int kPiggybackDelaysPerRoundTrip = 6;
 // Above the noise in round trips, and below the gain that moves a master.
@@ -92,13 +93,29 @@ void PeerMonitor::run_timers() {
   // A busy master seals a batch somewhat after its interval.
   if (const Duration gap = batch_interval_ * 3 / 2; gap > kMaxPiggybackDelay) piggyback_delay_ = gap;
   for (auto& [id, peer] : peers_) {
-    if (now - peer.ping_time < peer.ping_interval) continue;
-    peer.ping_time = now;
-    // Allows for the reply's round trip, and for one retransmission.
-    const Duration timeout = kPingReplyTimeout + 2 * std::min(peer.get_least_round_trip(), kPingReplyTimeout);
-    peer.reply_deadline = std::min(peer.reply_deadline, now + timeout);
-    context_.send_message(id, Ping{false, to_microseconds(now.time_since_epoch()), make_status()});
+    if (now - peer.ping_time >= peer.ping_interval) send_ping(id, peer);
   }
+}
+
+void PeerMonitor::piggyback_pings() {
+  const std::vector<OutgoingMessage>& messages = context_.output.messages;
+  for (size_t index = 0, count = messages.size(); index < count; ++index) {
+    const auto& body = messages[index].message.body;
+    if (!std::holds_alternative<Heartbeat>(body) && !std::holds_alternative<Ping>(body)) continue;
+    const auto entry = peers_.find(messages[index].to);
+    if (entry == peers_.end()) continue;
+    auto& [id, peer] = *entry;
+    if (context_.now - peer.ping_time >= peer.ping_interval * kEarliestPingPercent / 100) send_ping(id, peer);
+  }
+}
+
+void PeerMonitor::send_ping(NodeId id, Peer& peer) {
+  const TimePoint now = context_.now;
+  peer.ping_time = now;
+  // Allows for the reply's round trip, and for one retransmission.
+  const Duration timeout = kPingReplyTimeout + 2 * std::min(peer.get_least_round_trip(), kPingReplyTimeout);
+  peer.reply_deadline = std::min(peer.reply_deadline, now + timeout);
+  context_.send_message(id, Ping{false, to_microseconds(now.time_since_epoch()), make_status()});
 }
 
 PeerStatus PeerMonitor::make_status() const {

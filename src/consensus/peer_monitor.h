@@ -23,6 +23,9 @@ class PeerMonitor {
   void set_peers(const std::vector<Membership>& memberships);
   void on_ping(NodeId from, const Ping& ping);
   void run_timers();
+  // Call after all timers. Sends the pings that are nearly due to the peers that get a heartbeat or a ping's
+  // reply anyway, which saves an idle node a third of its wake-ups.
+  void piggyback_pings();
   // Pings `id` at the next tick, whatever its interval.
   void request_ping(NodeId id);
   void set_stolen_cpu_share(double share) { stolen_share_ = share; }  // See Core.
@@ -76,6 +79,7 @@ class PeerMonitor {
     Duration get_least_round_trip() const { return std::min(round_trip, previous_round_trip); }
   };
 
+  void send_ping(NodeId id, Peer& peer);
   PeerStatus make_status() const;
   std::optional<Duration> find_quorum_round_trip(bool includes_unreachable) const;
   std::optional<uint64_t> compute_placement_cost_us() const;

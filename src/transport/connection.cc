@@ -221,18 +221,32 @@ void Connection::schedule_write() {
   if (!std::exchange(is_writing_, true)) post_step(&Connection::write_chunks);
 }
 
+// The caller of send_now expects no call of the observer, so write_chunks meets a failure again.
+void Connection::write_small_queue() {
+  if (observer_ != nullptr && get_queued_bytes() <= SSL3_RT_MAX_PLAIN_LENGTH && start_next_chunk() &&
+      write_record() && unwritten_.empty() && !start_next_chunk()) {
+    is_writing_ = false;
+  } else {
+    post_step(&Connection::write_chunks);
+  }
+}
+
 void Connection::write_chunks() {
   for (int record_count = 0; record_count < kMaxRecordsPerStep; ++record_count) {
     is_writing_ = !unwritten_.empty() || start_next_chunk();
     if (!is_writing_) return;
-    size_t byte_count = 0;
-    clear_tls_errors();
-    if (SSL_write_ex(tls_.get(), unwritten_.data(), unwritten_.size(), &byte_count) != 1)
-      return retry_or_fail(0, &Connection::write_chunks);
-    unwritten_.remove_prefix(byte_count);
-    has_written_since_sample_ = true;
+    if (!write_record()) return retry_or_fail(0, &Connection::write_chunks);
   }
   post_step(&Connection::write_chunks);
+}
+
+bool Connection::write_record() {
+  size_t byte_count = 0;
+  clear_tls_errors();
+  if (SSL_write_ex(tls_.get(), unwritten_.data(), unwritten_.size(), &byte_count) != 1) return false;
+  unwritten_.remove_prefix(byte_count);
+  has_written_since_sample_ = true;
+  return true;
 }
 
 bool Connection::start_next_chunk() {

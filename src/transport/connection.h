@@ -59,6 +59,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
       large_message_end_offset_ = get_queue_end_offset();
     schedule_write();
   }
+  // Like send, but writes a small message before it returns, if nothing is queued ahead of it.
+  template <typename... Arguments>
+  void send_now(Arguments&&... arguments) {
+    const bool was_writing = std::exchange(is_writing_, true);
+    send(std::forward<Arguments>(arguments)...);
+    if (!was_writing) write_small_queue();
+  }
 
   const Endpoint& get_remote_endpoint() const { return remote_endpoint_; }
   TimePoint get_creation_time() const { return creation_time_; }
@@ -102,7 +109,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void deliver_copied_bytes();
   void deliver_bytes(std::string_view bytes);
   void schedule_write();
+  void write_small_queue();
   void write_chunks();
+  // Returns false if the socket is full or has failed.
+  bool write_record();
   // Returns false if nothing is queued.
   bool start_next_chunk();
   // Call before each write of `byte_count` bytes, while no write is in progress.

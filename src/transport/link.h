@@ -33,7 +33,10 @@ class Link final : private ConnectionObserver {
 
   template <typename... Arguments>
   void send(size_t message_bytes, Arguments... arguments) {
-    if (admit_message(message_bytes)) established_->send(std::move(arguments)...);
+    if (!admit_message(message_bytes)) return;
+    // A batch or a commit index must not wait while its sender wakes the log, the workers and the front end.
+    if (channel_ == Channel::kReplication) return established_->send_now(std::move(arguments)...);
+    established_->send(std::move(arguments)...);
   }
 
  private:

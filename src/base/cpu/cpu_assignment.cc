@@ -1,5 +1,6 @@
 #include "base/cpu/cpu_assignment.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -17,6 +18,7 @@
 #include "base/cpu/cpu_plan.h"
 #include "base/cpu/cpu_quota.h"
 #include "base/cpu/interrupts.h"
+#include "base/cpu/thread_separation.h"
 #include "base/metrics.h"
 #include "base/thread.h"
 
@@ -105,9 +107,16 @@ class Assignment {
     pthread_getcpuclockid(pthread_self(), &network_thread_.clock_id);
   }
 
-  void remove_worker() {
+  void add_foreground_thread() {
+    const std::lock_guard lock(mutex_);
+    pthread_getcpuclockid(pthread_self(), &foreground_threads_[gettid()].clock_id);
+    if (reserved_count_ > 0) apply_mask(gettid());
+  }
+
+  void remove_calling_thread() {
     const std::lock_guard lock(mutex_);
     workers_.erase(gettid());
+    foreground_threads_.erase(gettid());
   }
 
   void assign_calling_thread() {
@@ -123,17 +132,29 @@ class Assignment {
     sched_setaffinity(0, sizeof cpus, &cpus);
   }
 
-  // Sets `workers` and `last_worker`. `elapsed` is the time since the last call.
-  CpuPlan::Usage take_worker_usage(Seconds elapsed) {
+  // In CPUs.
+  struct ThreadUsage {
+    double workers = 0;
+    double last_reserved_worker = 0;
+    double last_worker = 0;
+    double network = 0;  // While it has a reserved CPU, it counts as a worker instead.
+    double foreground = 0;
+  };
+
+  // `elapsed` is the time since the last call.
+  ThreadUsage take_thread_usage(Seconds elapsed, size_t worker_count) {
     const std::lock_guard lock(mutex_);
-    CpuPlan::Usage usage;
+    ThreadUsage usage;
+    for (auto& [thread_id, thread] : foreground_threads_)
+      usage.foreground += thread.take_cpu_time() / elapsed;
     for (auto& [thread_id, worker] : workers_) {
       const double worker_usage = worker.take_cpu_time() / elapsed;
       usage.workers += worker_usage;
-      if (worker.index + 1 == reserved_count_) usage.last_worker += worker_usage;
+      if (worker.index + 1 == reserved_count_) usage.last_reserved_worker += worker_usage;
+      if (worker.index + 1 == worker_count) usage.last_worker += worker_usage;
     }
     const Seconds network_time = network_thread_id_ != 0 ? network_thread_.take_cpu_time() : Seconds();
-    if (polling.lender_index != kNoWorker) usage.workers += network_time / elapsed;
+    (polling.lender_index != kNoWorker ? usage.workers : usage.network) += network_time / elapsed;
     return usage;
   }
 
@@ -147,9 +168,9 @@ class Assignment {
     if (network_thread_id_ != 0 && network_thread_id_ != released_thread_id_) apply_mask(network_thread_id_);
   }
 
-  void update_masks(std::vector<int> cpu_numbers, size_t reserved_count) {
+  void update_masks(std::vector<int> cpu_numbers, size_t reserved_count, bool is_separated) {
     const std::lock_guard lock(mutex_);
-    if (reserved_count == reserved_count_ &&
+    if (std::exchange(is_separated_, is_separated) == is_separated && reserved_count == reserved_count_ &&
         (reserved_count == 0 || std::ranges::is_permutation(cpu_numbers, cpu_numbers_)))
       return;
     cpu_numbers_ = sort_by_interrupts(std::move(cpu_numbers));
@@ -186,6 +207,11 @@ class Assignment {
     if (thread_id == network_thread_id_) index = polling.lender_index;
     if (index < reserved_count_) {
       numbers = numbers.last(index + 1).first(1);
+    } else if (is_separated_ && !is_worker) {
+      const size_t network_position = numbers.size() - reserved_count_ - 1;
+      numbers = foreground_threads_.contains(thread_id) ? numbers.first(network_position)
+                : thread_id == network_thread_id_       ? numbers.subspan(network_position, 1)
+                                                        : numbers.subspan(network_position + 1, 1);
     } else if (!is_worker || index < get_worker_count(numbers.size())) {
       numbers = numbers.first(numbers.size() - reserved_count_);
     }
@@ -196,10 +222,12 @@ class Assignment {
 
   std::mutex mutex_;
   std::map<pid_t, Worker> workers_;
+  std::map<pid_t, Worker> foreground_threads_;
   pid_t network_thread_id_ = 0;
   Worker network_thread_;
   std::vector<int> cpu_numbers_;
   size_t reserved_count_ = 0;
+  bool is_separated_ = false;
   pid_t released_thread_id_ = 0;
 };
 
@@ -216,7 +244,10 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
       metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
   auto& stolen_gauge =
       metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
+  auto& separation_gauge = metrics::get_gauge(
+      "quorate_threads_separated", "1 while network, foreground and background threads use separate CPUs");
   CpuPlan plan;
+  ThreadSeparation separation;
   TimePoint sampled_at = Clock::now();
   Seconds process_time = read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
   std::optional<UnusedTime> unused_time;
@@ -232,7 +263,9 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     }
     const cpu_set_t cpus = get_process_cpus();
     const std::optional<UnusedTime> old_unused_time = std::exchange(unused_time, read_unused_time(cpus));
-    CpuPlan::Usage usage = get_assignment().take_worker_usage(elapsed);
+    const Assignment::ThreadUsage threads =
+        get_assignment().take_thread_usage(elapsed, get_worker_count(CPU_COUNT(&cpus)));
+    CpuPlan::Usage usage{.workers = threads.workers, .last_worker = threads.last_reserved_worker};
     if (!old_unused_time || !unused_time) continue;
     const double busy_usage =
         CPU_COUNT(&cpus) - (unused_time->idle_or_stolen - old_unused_time->idle_or_stolen) / elapsed;
@@ -246,8 +279,15 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.other_processes = busy_usage - own_usage;
     usage.benefits_from_polling = allows_polling && polling.is_beneficial && !has_cpu_quota();
     usage.is_shedding_load = is_shedding_load;
-    const size_t reserved_count = plan.update(usage, now);
-    get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count);
+    size_t reserved_count = plan.update(usage, now);
+    const double background_usage = usage.other_threads - threads.network - threads.foreground;
+    const bool has_room = separation.update(
+        {usage.cpu_count, reserved_count, threads.last_worker, threads.foreground, background_usage}, now);
+    // A polling network thread takes the last worker's CPU.
+    const bool is_separated = has_room && !plan.may_network_poll();
+    if (is_separated) reserved_count = get_worker_count(usage.cpu_count);
+    get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, is_separated);
+    separation_gauge.Set(is_separated ? 1 : 0);
     get_assignment().update_polling(plan);
     polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
     reserved_gauge.Set(static_cast<double>(reserved_count));
@@ -291,6 +331,11 @@ void request_short_time_slice(Duration slice) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+void disable_wakeup_preemption() {
+  const sched_param parameters{};
+  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &parameters);
+}
+
 WorkerCpuScope::WorkerCpuScope(size_t worker_index) : worker_index_(worker_index) {
   current_worker_index = worker_index;
   get_assignment().add_worker(worker_index);
@@ -301,7 +346,12 @@ void WorkerCpuScope::set_active(bool is_active) const {
 }
 
 WorkerCpuScope::~WorkerCpuScope() {
-  get_assignment().remove_worker();
+  get_assignment().remove_calling_thread();
+}
+
+void register_foreground_thread() {
+  thread_local const absl::Cleanup unregister = [] { get_assignment().remove_calling_thread(); };
+  get_assignment().add_foreground_thread();
 }
 
 void register_network_thread() {

@@ -26,6 +26,8 @@ void assign_shared_cpus();
 constexpr Duration kCommitTimeSlice = std::chrono::microseconds(300);
 constexpr Duration kClientTimeSlice = std::chrono::microseconds(600);
 void request_short_time_slice(Duration slice = kCommitTimeSlice);
+// Keeps the calling thread from preempting a running one when it wakes. Its share of the CPU time stays.
+void disable_wakeup_preemption();
 
 // While it exists, the calling thread gets the reserved CPU with `worker_index`, if there are that many.
 // Pools whose workers have equal indexes must not be busy at the same time.
@@ -42,6 +44,9 @@ class WorkerCpuScope {
   const size_t worker_index_;
 };
 
+// Declares that clients wait for the calling thread, until it exits. Threads that are neither this, workers
+// nor the network thread are background threads. See ThreadSeparation.
+void register_foreground_thread();
 // Lets the calling thread, which must never exit, borrow a reserved CPU. See CpuPlan.
 void register_network_thread();
 // Whether the load is high enough to spend spare CPU time on latency, and low enough to have some.

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/memory/mallctl.h"
 #include "base/thread.h"
 
@@ -48,6 +49,9 @@ void populate_chunk(void* chunk, size_t chunk_bytes) {
 HeapReserve::HeapReserve(size_t reserve_bytes)
     : thread_(start_thread("heap_reserve", [this, chunk_bytes = reserve_bytes / kChunkCount] {
         if (mallctl == nullptr) return;  // Other allocators unmap the chunks, and stall all threads for it.
+        // A huge page takes up to 20 ms in a virtual machine, in which the kernel may not switch threads. A
+        // thread that this one had preempted would keep its locks, or the next entry to install, as long.
+        disable_wakeup_preemption();
         Chunks chunks{};
         for (bool is_idle = false; wakeup_.wait(is_idle ? kIdleRefillInterval : kRefillInterval);) {
           const Chunks earlier_chunks =

@@ -25,6 +25,7 @@ struct UserAccount {
   bool can_login = true;
   // Whether it may lack a privilege that its role has. Each of its statements is then checked.
   bool needs_privilege_checks = false;
+  std::optional<bool> has_own_schema;  // Set by SchemaCache::has_own_schema.
 };
 
 // What a user may do with an object.
@@ -97,6 +98,8 @@ class SchemaCache final : public Schema {
   const ProcedureDetails& get_procedure(std::string_view name);
   // Unlike the other names, a user's is case-sensitive.
   const UserAccount* find_user(const std::string& name);
+  // Whether a schema has the name of this user, who must exist.
+  bool has_own_schema(const std::string& user);
   // See check_privileges.
   const ObjectAccess& get_object_access(const std::string& user, ObjectKind kind, const std::string& name);
 

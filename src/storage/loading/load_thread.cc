@@ -69,6 +69,7 @@ void LoadThread::stop() {
 void LoadThread::run_loop() {
   prctl(PR_SET_TIMERSLACK, 1000UL);
   request_short_time_slice();
+  register_foreground_thread();
   std::unique_ptr<ReadQueue> queue;  // Its destructor waits for the buffers of `reads_`.
   try {
     queue = file_.open_read_queue(std::reduce(kMaxReadCounts.begin(), kMaxReadCounts.end()));
