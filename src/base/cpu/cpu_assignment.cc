@@ -26,6 +26,7 @@ namespace quorate {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
+using Separation = ThreadSeparation::Level;
 
 constexpr Duration kSampleInterval = std::chrono::milliseconds(100);
 // A process that uses less measures nothing else, so that it stays idle.
@@ -168,9 +169,9 @@ class Assignment {
     if (network_thread_id_ != 0 && network_thread_id_ != released_thread_id_) apply_mask(network_thread_id_);
   }
 
-  void update_masks(std::vector<int> cpu_numbers, size_t reserved_count, bool is_separated) {
+  void update_masks(std::vector<int> cpu_numbers, size_t reserved_count, Separation separation) {
     const std::lock_guard lock(mutex_);
-    if (std::exchange(is_separated_, is_separated) == is_separated && reserved_count == reserved_count_ &&
+    if (std::exchange(separation_, separation) == separation && reserved_count == reserved_count_ &&
         (reserved_count == 0 || std::ranges::is_permutation(cpu_numbers, cpu_numbers_)))
       return;
     cpu_numbers_ = sort_by_interrupts(std::move(cpu_numbers));
@@ -207,17 +208,23 @@ class Assignment {
     if (thread_id == network_thread_id_) index = polling.lender_index;
     if (index < reserved_count_) {
       numbers = numbers.last(index + 1).first(1);
-    } else if (is_separated_ && !is_worker) {
-      const size_t network_position = numbers.size() - reserved_count_ - 1;
-      numbers = foreground_threads_.contains(thread_id) ? numbers.first(network_position)
-                : thread_id == network_thread_id_       ? numbers.subspan(network_position, 1)
-                                                        : numbers.subspan(network_position + 1, 1);
+    } else if (separation_ != Separation::kNone && !is_worker) {
+      numbers = select_separated_cpus(thread_id);
     } else if (!is_worker || index < get_worker_count(numbers.size())) {
       numbers = numbers.first(numbers.size() - reserved_count_);
     }
     cpu_set_t cpus{};
     for (const int number : numbers) CPU_SET(number, &cpus);
     sched_setaffinity(thread_id, sizeof cpus, &cpus);
+  }
+
+  std::span<const int> select_separated_cpus(pid_t thread_id) const {
+    const std::span<const int> shared = std::span(cpu_numbers_).first(cpu_numbers_.size() - reserved_count_);
+    const bool is_network = thread_id == network_thread_id_;
+    if (!is_network && !foreground_threads_.contains(thread_id))
+      return std::span(cpu_numbers_).subspan(shared.size(), 1);
+    if (separation_ != Separation::kNetwork) return shared;
+    return is_network ? shared.last(1) : shared.first(shared.size() - 1);
   }
 
   std::mutex mutex_;
@@ -227,7 +234,7 @@ class Assignment {
   Worker network_thread_;
   std::vector<int> cpu_numbers_;
   size_t reserved_count_ = 0;
-  bool is_separated_ = false;
+  Separation separation_ = Separation::kNone;
   pid_t released_thread_id_ = 0;
 };
 
@@ -245,7 +252,7 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
   auto& stolen_gauge =
       metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
   auto& separation_gauge = metrics::get_gauge(
-      "quorate_threads_separated", "1 while network, foreground and background threads use separate CPUs");
+      "quorate_thread_separation_level", "1 if background threads run apart, 2 if the network thread does too");
   CpuPlan plan;
   ThreadSeparation separation;
   TimePoint sampled_at = Clock::now();
@@ -281,13 +288,13 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.is_shedding_load = is_shedding_load;
     size_t reserved_count = plan.update(usage, now);
     const double background_usage = usage.other_threads - threads.network - threads.foreground;
-    const bool has_room = separation.update(
-        {usage.cpu_count, reserved_count, threads.last_worker, threads.foreground, background_usage}, now);
+    const ThreadSeparation::Usage groups{usage.cpu_count, reserved_count,     threads.last_worker,
+                                         threads.network, threads.foreground, background_usage};
     // A polling network thread takes the last worker's CPU.
-    const bool is_separated = has_room && !plan.may_network_poll();
-    if (is_separated) reserved_count = get_worker_count(usage.cpu_count);
-    get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, is_separated);
-    separation_gauge.Set(is_separated ? 1 : 0);
+    const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
+    if (level != Separation::kNone) reserved_count = get_worker_count(usage.cpu_count);
+    get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, level);
+    separation_gauge.Set(static_cast<double>(level));
     get_assignment().update_polling(plan);
     polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
     reserved_gauge.Set(static_cast<double>(reserved_count));

@@ -10,28 +10,28 @@ namespace {
 // With fewer, the last worker is needed at a moderate load.
 constexpr size_t kMinWorkerCount = 3;
 constexpr double kSmoothingFactor = 0.3;
-// A separation ends above either load, and starts only below kStartFactor times both.
-constexpr double kMaxForegroundLoad = 0.85;
-constexpr double kMaxLastCpuLoad = 0.75;
-constexpr double kStartFactor = 0.9;
-constexpr Duration kMinMergedDuration = std::chrono::seconds(1);
+// A full group has room again once its load has been under this share of the limit for kMinFullDuration.
+constexpr double kRecoveryFactor = 0.9;
+constexpr Duration kMinFullDuration = std::chrono::seconds(1);
 
 }  // namespace
 
-bool ThreadSeparation::update(const Usage& usage, TimePoint now) {
+bool ThreadSeparation::LoadLimit::update(double load, TimePoint now) {
+  mean_load_ = std::lerp(mean_load_, load, kSmoothingFactor);
+  if (mean_load_ > max_load_ * (now < full_until_ ? kRecoveryFactor : 1)) full_until_ = now + kMinFullDuration;
+  return now >= full_until_;
+}
+
+ThreadSeparation::Level ThreadSeparation::update(const Usage& usage, TimePoint now) {
   const size_t worker_count = get_worker_count(usage.cpu_count);
-  // The plan counts the background threads, which the last worker's CPU would take, as demand for shared
-  // CPUs.
-  if (worker_count < kMinWorkerCount || usage.reserved_count + 1 < worker_count) return is_separated_ = false;
-  foreground_load_ =
-      std::lerp(foreground_load_, usage.foreground / static_cast<double>(usage.cpu_count - worker_count - 1),
-                kSmoothingFactor);
-  last_cpu_load_ = std::lerp(last_cpu_load_, usage.last_worker + usage.background, kSmoothingFactor);
-  const double factor = is_separated_ ? 1 : kStartFactor;
-  const bool has_room =
-      foreground_load_ < factor * kMaxForegroundLoad && last_cpu_load_ < factor * kMaxLastCpuLoad;
-  if (!has_room) merged_until_ = now + kMinMergedDuration;
-  return is_separated_ = now >= merged_until_;
+  if (worker_count < kMinWorkerCount) return Level::kNone;
+  const auto shared_count = static_cast<double>(usage.cpu_count - worker_count);
+  const bool has_last_cpu_room = last_cpu_.update(usage.last_worker + usage.background, now);
+  const bool has_shared_room = shared_cpus_.update((usage.network + usage.foreground) / shared_count, now);
+  const bool has_foreground_room = foreground_cpus_.update(usage.foreground / (shared_count - 1), now);
+  // The plan counts the background threads as demand for shared CPUs, so it may reserve one fewer.
+  if (usage.reserved_count + 1 < worker_count || !has_last_cpu_room || !has_shared_room) return Level::kNone;
+  return has_foreground_room ? Level::kNetwork : Level::kBackground;
 }
 
 }  // namespace quorate

@@ -6,31 +6,48 @@
 
 namespace quorate {
 
-// Decides whether the threads without a reserved CPU are kept apart: the network thread on one of the shared
-// CPUs, the foreground threads on the others, and the background threads on the last worker's CPU.
+// Decides how the threads without a reserved CPU are kept apart.
 //
 // A commit otherwise waits behind other threads at each hop, and for milliseconds behind a background thread
 // that the kernel does not preempt. But no group can use another's idle time, so they are separated only
 // while each has room. See journal/thread-separation.md. Not thread-safe.
 class ThreadSeparation {
  public:
+  enum class Level : uint8_t {
+    kNone,
+    kBackground,  // Every worker has a reserved CPU, and the background threads run on the last worker's.
+    kNetwork,     // Also, the network thread has one of the shared CPUs to itself.
+  };
+
   // Of one period, in CPUs.
   struct Usage {
     size_t cpu_count = 0;
     size_t reserved_count = 0;  // By the CpuPlan.
     double last_worker = 0;     // Of get_worker_count(cpu_count).
+    double network = 0;
     double foreground = 0;
     double background = 0;
   };
 
-  // Returns whether the threads are to be separated. Every worker then has a reserved CPU.
-  bool update(const Usage& usage, TimePoint now);
+  Level update(const Usage& usage, TimePoint now);
 
  private:
-  double foreground_load_ = 0;  // The recent mean, for each of their CPUs.
-  double last_cpu_load_ = 0;    // The recent mean of the last worker and the background threads.
-  bool is_separated_ = false;
-  TimePoint merged_until_;
+  // Watches the load of one group's CPUs.
+  class LoadLimit {
+   public:
+    explicit LoadLimit(double max_load) : max_load_(max_load) {}
+    // Returns whether the group has had room for some time. `load` is that of each CPU in the last period.
+    bool update(double load, TimePoint now);
+
+   private:
+    const double max_load_;
+    double mean_load_ = 0;
+    TimePoint full_until_;
+  };
+
+  LoadLimit last_cpu_{0.75};  // Its worker must be able to take up a backlog.
+  LoadLimit shared_cpus_{0.85};
+  LoadLimit foreground_cpus_{0.85};
 };
 
 }  // namespace quorate
