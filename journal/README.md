@@ -25,6 +25,8 @@ Each file here records one design decision: the problem, the options that were t
 - [packet-loss](packet-loss.md): datagram copies hide lost packets.
 - [compression](compression.md): how batches are compressed for narrow links.
 - [network-thread](network-thread.md): the cost of the network thread, and the waits on the commit path.
+- [thread-separation](thread-separation.md): what each change to the commit path gains, and CPUs for groups of threads.
+- [client-round-trips](client-round-trips.md): the cost of a read, of a batch of single statements, and of a prepared statement.
 
 ## Execution
 

@@ -251,8 +251,9 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
       metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
   auto& stolen_gauge =
       metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
-  auto& separation_gauge = metrics::get_gauge(
-      "quorate_thread_separation_level", "1 if background threads run apart, 2 if the network thread does too");
+  auto& separation_gauge =
+      metrics::get_gauge("quorate_thread_separation_level",
+                         "1 if background threads run apart, 2 if the network thread does too");
   CpuPlan plan;
   ThreadSeparation separation;
   TimePoint sampled_at = Clock::now();

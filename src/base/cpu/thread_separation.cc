@@ -18,7 +18,8 @@ constexpr Duration kMinFullDuration = std::chrono::seconds(1);
 
 bool ThreadSeparation::LoadLimit::update(double load, TimePoint now) {
   mean_load_ = std::lerp(mean_load_, load, kSmoothingFactor);
-  if (mean_load_ > max_load_ * (now < full_until_ ? kRecoveryFactor : 1)) full_until_ = now + kMinFullDuration;
+  if (mean_load_ > max_load_ * (now < full_until_ ? kRecoveryFactor : 1))
+    full_until_ = now + kMinFullDuration;
   return now >= full_until_;
 }
 
