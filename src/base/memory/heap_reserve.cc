@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/cpu/cpu_assignment.h"
 #include "base/memory/mallctl.h"
 #include "base/thread.h"
 
@@ -54,6 +55,9 @@ HeapReserve::HeapReserve(Options options)
 
 void HeapReserve::run_loop() {
   if (mallctl == nullptr) return;  // Other allocators unmap the chunks, and stall all threads for it.
+  // A huge page takes up to 20 ms in a virtual machine, in which the kernel may not switch threads. A thread
+  // that this one had preempted would keep its locks, or the next entry to install, as long.
+  disable_wakeup_preemption();
   const size_t chunk_bytes = options_.reserve_bytes / kChunkCount;
   char* next_expected = release_chunk(std::malloc(options_.expected_bytes));
   size_t expected_bytes = next_expected == nullptr ? 0 : options_.expected_bytes;
