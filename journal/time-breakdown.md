@@ -188,3 +188,5 @@ At 28,000 a second, which these machines hold, a second in the master's site typ
 The third run left the master waiting for CPUs while others idled. One machine does not show which reservation cures that: its one node has no tunnel and no followers, and six nodes would share one disk.
 So the question is again for six machines, and one client machine for each site: which number of reserved CPUs, and which of nine other switches, let the profile-guided build hold 40,000 a second, and what does each do to the latency?
 Each switch changes at random every 3 s, alike on all nodes. The same run then loses the master's site, and measures the gap and the return at the nodes.
+
+The first attempt ended after 190 s, when one disk took over 100 ms a read, and did not reach the loss of the site. It showed three defects, so the second asks what their fixes gain, each by itself, and has that fault.
