@@ -21,11 +21,11 @@ void LoadingQueue::push_tasks(std::vector<Task> tasks) {
   } else if (items_.empty()) {
     return options_.on_loaded(std::move(tasks));
   }
-  const TimePoint now = Clock::now();
+  const TimePoint deadline = Clock::now() + options_.max_wait;
   for (size_t part_index = 0; Task & task : tasks) {
     task.prefetch_ticket = ticket;
     std::list<Item>& items = items_[{task.id.origin, task.is_job() ? 0 : task.connection_id}];
-    items.push_back({std::move(task), ticket.get(), part_index++, now});
+    items.push_back({std::move(task), ticket.get(), part_index++, deadline});
   }
   if (!ticket) release_items();
 }
@@ -41,12 +41,6 @@ void LoadingQueue::poll() {
   if (!items_.empty()) release_items();
 }
 
-bool LoadingQueue::is_releasable(const Item& item, TimePoint now) const {
-  return item.ticket == nullptr ||
-         now - item.pushed_at >=
-             (item.ticket->is_part_complete(item.part_index) ? options_.min_wait : options_.max_wait);
-}
-
 void LoadingQueue::release_items() {
   const TimePoint now = Clock::now();
   std::vector<Task> tasks;
@@ -56,7 +50,8 @@ void LoadingQueue::release_items() {
   absl::erase_if(items_, [&](auto& connection) {
     for (std::list<Item>& items = connection.second; !items.empty(); items.pop_front()) {
       Item& item = items.front();
-      if (!is_releasable(item, now)) return false;
+      if (item.ticket != nullptr && !item.ticket->is_part_complete(item.part_index) && now < item.deadline)
+        return false;
       if (item.action) {
         release_tasks();
         item.action();

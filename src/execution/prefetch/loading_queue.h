@@ -16,9 +16,6 @@ class LoadingQueue {
  public:
   struct Options {
     storage::LoadPriority priority = storage::LoadPriority::kForeground;
-    // While pages are being loaded, every task waits this long. Followers learn of the reads from the batches
-    // that are sealed meanwhile, and so have the pages when the task's entry arrives.
-    Duration min_wait{};
     // After it, tasks go on while their pages still load. So a slow disk delays others by no more than this.
     Duration max_wait{};
     // These run on any thread, one call at a time. The second follows the first on the loader's thread.
@@ -41,11 +38,10 @@ class LoadingQueue {
     Task task;
     const storage::LoadTicket* ticket = nullptr;  // Owned by `task`.
     size_t part_index = 0;
-    TimePoint pushed_at;
+    TimePoint deadline;
     Callback<> action;
   };
 
-  bool is_releasable(const Item& item, TimePoint now) const;
   void release_items();  // Requires `mutex_`.
 
   Prefetcher& prefetcher_;

@@ -199,22 +199,6 @@ TEST_F(PrefetcherTest, QueueHoldsOnlyTheConnectionWhosePagesAreMissing) {
   EXPECT_EQ(numbers, (std::vector<uint64_t>{3, 1, 2}));
 }
 
-TEST_F(PrefetcherTest, QueueHoldsLoadedTasksForItsMinimumWait) {
-  constexpr Duration kMinWait = std::chrono::milliseconds(20);
-  std::atomic<TimePoint> released_at{};
-  LoadingQueue queue(prefetcher_, {.min_wait = kMinWait,
-                                   .max_wait = kTimeout,
-                                   .on_loaded = [&](const std::vector<Task>&) { released_at = Clock::now(); },
-                                   .wake_workers = [] {}});
-  while (!prefetcher_.is_useful()) database_.store.get_loader().count_needed_read();
-  const TimePoint pushed_at = Clock::now();
-  queue.push_tasks({{.id = {{}, 1}, .work = make_shared_bytes("")}});
-  // The data counts as cold for a second, which a stalled machine can outlast.
-  if (!prefetcher_.is_useful()) GTEST_SKIP();
-  while (released_at.load() == TimePoint()) queue.poll();
-  EXPECT_GE(released_at.load() - pushed_at, kMinWait);
-}
-
 TEST_F(PrefetcherTest, FollowerLoadsThePagesThatItsMasterHasRead) {
   const std::string update = "UPDATE orders SET padding = upper(padding) WHERE cents = $1";
   storage::PageLoader& loader = database_.store.get_loader();
