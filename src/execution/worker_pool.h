@@ -27,7 +27,8 @@ class WorkerPool {
     // Those tasks must also take one worker this long, at the recent mean time of a task.
     Duration backlog_per_worker{};
     bool is_paused = false;
-    bool uses_reserved_cpus = false;  // See WorkerCpuScope.
+    // Is quorate::get_reserved_cpu_count if the first workers take the reserved CPUs. See WorkerCpuScope.
+    size_t (*get_reserved_cpu_count)() = nullptr;
     // Runs one task, or returns false if none is ready.
     std::function<bool()> run_task;
     // Called often, on any thread, so it takes no lock.
@@ -70,6 +71,8 @@ class WorkerPool {
   static void report_progress();
   // Ends that turn, before a wait that is not for the disk.
   static void release_cpu();
+  // Before a wait of many milliseconds, gives the calling worker's reserved CPU to an idle worker.
+  static void release_reserved_cpu();
 
  private:
   struct Worker;
@@ -79,6 +82,8 @@ class WorkerPool {
   void record_task_time(Duration task_time);
   void spin_until_ready();
   size_t count_busy_workers(size_t end_index = SIZE_MAX) const;
+  size_t count_reserved_cpus() const;
+  void update_cpu_scope(Worker& worker) const;
   Worker* select_successor(Worker& worker);
   Worker& start_worker();
   Worker* activate_worker();
