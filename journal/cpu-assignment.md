@@ -111,3 +111,16 @@ The kernel's own time on a node's CPUs now counts as demand for shared CPUs. On 
 ## Longer rounds at the peak
 
 Rounds now grow to 2.4 ms, or to a sixth of the queue delay, and messages wait as long for a batch to travel with. [write-path-time.md](write-path-time.md) has the gain.
+
+## Who gets the reserved CPUs
+
+The first workers of a pool have them. On six machines with cold data, those ran for under half of the time although thousands of tasks were queued, and three more workers shared the other CPUs with everything else.
+There they were preempted, also while they held the scheduler's lock, and the first workers then slept on it: 650 times a second in a trace of one node.
+
+| cause | change |
+| --- | --- |
+| A worker that stood in for a blocked one stayed active for as long as there was work. | After each 16 tasks, it hands the work back if a worker with a reserved CPU is idle. |
+| A worker sleeps for a round trip or more while followers prepare a long job, nine times a second in the burst. | It first exchanges its index, and so its CPU, with an idle worker. |
+| The kernel's and the tunnel's work was 30% of the master's usage, at which the reservation ended. | The limit is now half. Two nodes on the same CPUs still exceed it. |
+
+[time-breakdown.md](time-breakdown.md#fourth-run) has each change's measurement.

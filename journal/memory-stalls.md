@@ -29,6 +29,9 @@ thread of the master or a follower, apart from the reserve's.
 | `dirty_decay_ms:-1` | no faults. A node's resident size is now its high-water mark. |
 | chunks from `aligned_alloc` | a leak: 41 GB resident with 0.7 GB allocated. An aligned request does not fit the extent that an equal request freed. Chunks now come from `malloc`. |
 
+With 2 TB and 16 GiB, the reserve took 0.4 CPUs on every node while the cache filled, which lasted for the first minute or two of a burst. A node whose file exceeds its memory limit will fill its cache anyway.
+So it now makes that memory resident after its start, unless commands keep the disk busy. On six machines that took 25 s, and the thread then used 0.02 to 0.07 CPUs under the burst. The runs were on different hosts.
+
 ## Cache misses
 
 In a follower's replay, finding a page's version took 16% of the time and copying pages about 25%. A page costs three dependent misses before its copy starts.

@@ -131,17 +131,15 @@ A thread's wait for a CPU is 50 to 270 µs for each wake-up, by calculation from
 | later batches execute while an earlier one loads | not built: after a stall of 5 ms, by calculation, under half of their entries could start, in scattered runs |
 | an entry executes on the uninstalled pages of its last dependency | not built: it needs a second dependency in the log, and by calculation cuts the serial entries from 21% to 3% with a window of 64 |
 
-[cold_latency_factors.patch](cold_latency_factors.patch) applies to 572885c2. It switches nine factors at random every 5 s of wall time, alike on all nodes, and `factor_table.py` fits their effects, so one run of five minutes compares them all.
-Two attempts on six machines were ended after a minute, because their hosts were overloaded. These factors are therefore still open: no or two reserved CPUs, polling, shorter rounds, fewer workers, jobs that wait 12 ms after their loads so that followers have their pages,
-and a wait of only 2.5 execution times for a short announced job.
+Later candidates ran on six machines, each switched at random every few seconds: see [time-breakdown.md](time-breakdown.md#fourth-run). Jobs that wait 20 ms after their loads, so that followers have their pages,
+seemed to shorten the followers' waits by 18% in the first such run, and I adopted that. The second run showed no gain, so it was taken back.
 
 ## Open
 
 - **The peak is bound by CPU time,** at 110 µs a command or more: 73,000 a second on 10 CPUs of one host, and 44,000 to 47,000 on a slower one, with 27,000 reads a second beside them. The disk would allow about 180,000, at 0.6 reads a command.
   Of about 8.6 busy CPUs, execution took 3.4, the front end 1.7, the loader 1.0, readers 0.7, and the zeroing of new memory 0.5.
-- **On six machines with older processors and no stolen time, the master was the limit:** 35,000 to 47,000 entries a second in one run of 80 s, without the profile-guided build. No follower lagged, and their replay had a p50 of 6.5 ms.
-  The master's workers ran on 2.3 CPUs and waited for 1.9 more, while 1.8 were idle. Its reservation alternated between none and three CPUs, probably because the tunnel and the kernel's disk workers count as other processes.
-  The rate did not differ with the reservation at the end of each 5 s. `heap_reserve` took 0.4 to 0.5 CPUs for the first touch of memory. Try a reservation that stays, and fewer workers, first.
+- **Workers of the master still block about 250 times a second,** for 0.4 ms at the median. On one node, three fifths of those were false positives of the request IDs' filters, and not pages.
+  A group then has five or six tasks, so by calculation this delays 2.5% of the commands by about 1 ms. I had taken it for a main cause, and left it.
 - A near quorum needs all three near followers, so one host with stolen time sends commits to the far site.
 - The jobs of the ten largest users are announced, about eight times a second. Their users' commands wait for a round trip and two execution times, and hold back their connections. With 24 connections, the master's queue had a p99 of 30 ms in one run on a busy machine.
 - A batch passes through the loader's thread even if all of its pages are cached. Starting it at once was not tried.

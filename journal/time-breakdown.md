@@ -190,3 +190,41 @@ So the question is again for six machines, and one client machine for each site:
 Each switch changes at random every 3 s, alike on all nodes. The same run then loses the master's site, and measures the gap and the return at the nodes.
 
 The first attempt ended after 190 s, when one disk took over 100 ms a read, and did not reach the loss of the site. It showed three defects, so the second asks what their fixes gain, each by itself, and has that fault.
+
+Effects are changes in percent, with their standard errors, from a least-squares fit of the logarithm over the periods. The second fit also has the stolen time as a variable.
+
+| first attempt: Zen 4, 43 periods | entries a second | a follower's wait for a batch's pages, p50 |
+| --- | --- | --- |
+| no; two; three reserved CPUs, against the plan's count | −13 (8); −4 (8); +9 (8) | −10 (9); −5 (9); +10 (9) |
+| a CPU each for the network thread and the first loader | +4 (6) | −25 (7) |
+| rounds of at most 0.7 ms | −1 (6) | −33 (7) |
+| jobs wait 12 ms after their loads | +3 (7) | −18 (8) |
+| polling; a polling loader | +1 (7); −4 (6) | −11 (8); −6 (7) |
+| a shorter wait for announced jobs; 12 reads at once for jobs | +6 (6); +3 (6) | +7 (7); +14 (6) |
+
+That attempt was often overloaded, so its latencies say nothing. Its samples showed more than its fit:
+
+- **The master's reservation came and went.** The tunnel and the kernel used 1.3 CPUs beside the master's own 4.3, exactly the share at which a node counted its CPUs as shared. The kernel of these machines packs threads that it wakes onto busy CPUs, so without a reservation the workers waited as long as they ran.
+- **Reserved CPUs idled under a backlog.** With 6,000 tasks queued, their workers ran for 45 to 50% of the time. A worker that had stood in for a blocked one kept the work, on a shared CPU. See [cpu-assignment.md](cpu-assignment.md#who-gets-the-reserved-cpus).
+- **Checkpoints stood still for up to 30 s,** which was [a bug](bugs/checkpoint-waits-after-its-last-page.md).
+
+The second attempt had fixes for those, on Zen 5 with 0.6 to 2 CPUs stolen from each node. It held 40,000 a second for all of its 265 s.
+
+| second attempt, 65 periods | the master's queue, p50; p99 | a follower's replay, p50; p99 |
+| --- | --- | --- |
+| with every switch off and no stolen time, ms | 3.7; 45 | 2.1; 12 |
+| **one stolen CPU more** | −17 (34); +48 (26) | **+111 (8); +112 (9)** |
+| work returns to the reserved CPUs | −47 (37); −38 (28) | 0 (7); +2 (7) |
+| at most three workers | −31 (36); −28 (27) | −6 (7); −16 (7) |
+| a CPU for the first loader | −23 (35); −5 (27) | −16 (7); −13 (7) |
+| jobs wait 20 ms after their loads | +101 (36); +75 (27) | +3 (7); +12 (7) |
+| rounds of at most 0.7 ms | +56 (35); +58 (27) | +1 (7); +11 (7) |
+| polling | +14 (38); +8 (29) | −6 (7); −14 (7) |
+| workers spin 30 times as long for a lock | +52 (36); +15 (27) | +2 (7); +2 (7) |
+| commands wait 400 ms for their pages, instead of 40 | −27 (36); −10 (28) | −1 (7); +1 (7) |
+| [separate CPUs for kinds of threads](thread-separation.md) | +13 (35); +16 (27) | +7 (7); +3 (7) |
+
+**Stolen time outweighs every switch.** The cut of the master's site then stopped commits for 0.48 and 0.60 s, as two nodes saw it, and the backlog was gone after 3 s.
+The site returned 860,000 entries behind, replayed 108,000 to 119,000 a second, and the cluster kept its rate meanwhile. So the dip of the third run did not recur. Its master had been at its limit, which may be the whole cause.
+
+The master's queue is too noisy to rank its switches. So a third attempt overloads the cluster for two minutes, and asks what each switch does to the highest rate, and what that rate is.
