@@ -120,7 +120,7 @@ There they were preempted, also while they held the scheduler's lock, and the fi
 | cause | change |
 | --- | --- |
 | A worker that stood in for a blocked one stayed active for as long as there was work. | After each 16 tasks, it hands the work back if a worker with a reserved CPU is idle. |
-| A worker sleeps for a round trip or more while followers prepare a long job, nine times a second in the burst. | It first exchanges its index, and so its CPU, with an idle worker. |
+| A worker sleeps for a round trip or more while followers prepare a long job, nine times a second in the burst. | None. Exchanging its CPU with an idle worker for that time was built, and gained nothing. |
 | The kernel's and the tunnel's work was 30% of the master's usage, at which the reservation ended. | The limit is now half. Two nodes on the same CPUs still exceed it. |
 
 [time-breakdown.md](time-breakdown.md#fourth-run) has each change's measurement.

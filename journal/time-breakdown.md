@@ -228,3 +228,20 @@ The second attempt had fixes for those, on Zen 5 with 0.6 to 2 CPUs stolen from 
 The site returned 860,000 entries behind, replayed 108,000 to 119,000 a second, and the cluster kept its rate meanwhile. So the dip of the third run did not recur. Its master had been at its limit, which may be the whole cause.
 
 The master's queue is too noisy to rank its switches. So a third attempt overloads the cluster for two minutes, and asks what each switch does to the highest rate, and what that rate is.
+
+At 80,000 offered, on Zen 5, the cluster committed 70,000 to 84,000 entries a second for the first minute, which is 65,000 to 78,000 commands. The master then still had two CPUs idle.
+After 90 s the small disks made the write-back hurry, reads took 1 to 3 ms, and the rate fell to between 50,000 and 70,000.
+
+| third attempt, 63 periods of 2 s | entries a second | a follower's replay, p50; p99 |
+| --- | --- | --- |
+| one stolen CPU more | **−18 (4)** | +117 (21); +73 (16) |
+| work returns to the reserved CPUs | +2 (4) | −10 (15); +2 (11) |
+| a worker that waits for followers gives its CPU away | −1 (4) | −28 (14); −18 (11), although followers never do that |
+| at most three workers | −4 (4) | −33 (14); −25 (11) |
+| workers past the fourth stay off the reserved CPUs | −1 (4) | +3 (15); +5 (12) |
+| commands wait 400 ms for their pages | +4 (4) | +14 (14); +7 (11) |
+| [threads are spread](peak.md) | 0 (4) | +26 (16); +27 (12) |
+| a CPU for the first loader | +9 (4) | +34 (14); +28 (11) |
+
+Of these switches, only the first is in the product beside the spreading, and its gain is within its error in each run. The third row shows how large an effect can be by chance.
+Two leads remain. Fewer workers shortened the followers' replay in both runs, but a node that catches up needs all of them, so the count would have to follow the backlog. A CPU for the loader helped followers at 40,000 and hurt them at 80,000.

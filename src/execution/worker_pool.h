@@ -71,8 +71,6 @@ class WorkerPool {
   static void report_progress();
   // Ends that turn, before a wait that is not for the disk.
   static void release_cpu();
-  // Before a wait of many milliseconds, gives the calling worker's reserved CPU to an idle worker.
-  static void release_reserved_cpu();
 
  private:
   struct Worker;
@@ -82,8 +80,6 @@ class WorkerPool {
   void record_task_time(Duration task_time);
   void spin_until_ready();
   size_t count_busy_workers(size_t end_index = SIZE_MAX) const;
-  size_t count_reserved_cpus() const;
-  void update_cpu_scope(Worker& worker) const;
   Worker* select_successor(Worker& worker);
   Worker& start_worker();
   Worker* activate_worker();

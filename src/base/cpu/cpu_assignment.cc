@@ -99,7 +99,7 @@ class Assignment {
     clockid_t clock_id{};
     pthread_getcpuclockid(pthread_self(), &clock_id);
     const std::lock_guard lock(mutex_);
-    workers_[gettid()] = {worker_index, clock_id, read_cpu_clock(clock_id)};
+    workers_[gettid()] = {worker_index, clock_id};
     if (reserved_count_ > 0) apply_mask(gettid());
   }
 
