@@ -274,8 +274,8 @@ void search_pages_together(std::span<GroupedSearch> searches) {
   }
   const auto prefetch_middle_cell = [](GroupedSearch& search) {
     search.middle_cell = find_cell(search.page, (search.begin + search.end) / 2);
-    __builtin_prefetch(search.middle_cell);
-    __builtin_prefetch(search.middle_cell + kRecordSlackBytes);
+    prefetch_line(search.middle_cell);
+    prefetch_line(search.middle_cell + kRecordSlackBytes);
   };
   for (GroupedSearch& search : searches) {
     if (search.begin < search.end) prefetch_middle_cell(search);

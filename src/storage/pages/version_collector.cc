@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/cpu/cache_prefetch.h"
+
 namespace quorate::storage {
 namespace {
 
@@ -93,7 +95,7 @@ void VersionCollector::process_commits() {
   for (size_t position = 0; position < versions.size(); position += kPrefetchCount) {
     const auto group =
         std::span(versions).subspan(position, std::min(kPrefetchCount, versions.size() - position));
-    for (const InstalledVersion& installed : group) __builtin_prefetch(installed.version);
+    for (const InstalledVersion& installed : group) prefetch_line(installed.version);
     for (const InstalledVersion& installed : group) cache_.prefetch_neighbors(*installed.version);
     for (const InstalledVersion& installed : group) commit_version(installed);
   }

@@ -4,6 +4,7 @@
 #include <boost/endian/conversion.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "base/cpu/cache_prefetch.h"
 #include "storage/background_work.h"
 
 namespace quorate::storage {
@@ -58,8 +59,8 @@ class WriteSorter {
     for (size_t index = 0; index < items.size(); ++index) {
       pace_background_work();
       if (index + 2 * kPrefetchDistance < items.size()) {
-        __builtin_prefetch(static_cast<const void*>(&writes_[items[index + 2 * kPrefetchDistance].position]));
-        __builtin_prefetch(writes_[items[index + kPrefetchDistance].position]);
+        prefetch_line(static_cast<const void*>(&writes_[items[index + 2 * kPrefetchDistance].position]));
+        prefetch_line(writes_[items[index + kPrefetchDistance].position]);
       }
       const std::string_view remainder = writes_[items[index].position]->get_key().substr(offset);
       std::array<uint8_t, kDigitBytes> bytes{};

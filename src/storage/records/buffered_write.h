@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cpu/cache_prefetch.h"
 #include "base/types.h"
 
 namespace quorate::storage {
@@ -34,7 +35,7 @@ inline void prefetch_later_write(std::span<const BufferedWrite* const> writes, s
   constexpr size_t kDistance = 8;
   if (position + kDistance >= writes.size()) return;
   const auto* bytes = reinterpret_cast<const char*>(writes[position + kDistance]);
-  for (const size_t offset : {0, 64, 128}) __builtin_prefetch(bytes + offset);
+  for (const size_t offset : {0, 64, 128}) prefetch_line(bytes + offset);
 }
 
 }  // namespace quorate::storage

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/cpu/cache_prefetch.h"
 #include "storage/pages/thread_sharded.h"
 #include "storage/records/buffered_write.h"
 #include "storage/records/record.h"
@@ -35,7 +36,7 @@ class WriteSegment {
   void discard_after(Index index);
 
   // The lookups. `hash` is from hash_key.
-  void prefetch_hash(size_t hash) const { __builtin_prefetch(&slots_[get_first_position(hash)]); }
+  void prefetch_hash(size_t hash) const { prefetch_line(&slots_[get_first_position(hash)]); }
   // Returns the last write to `key` at or below `max_index`, or null.
   const BufferedWrite* find_write(std::string_view key, size_t hash, Index max_index) const;
   // Oldest first.

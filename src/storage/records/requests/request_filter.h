@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/cpu/cache_prefetch.h"
+
 namespace quorate::storage {
 
 // The hash of a key. Indexes and filters are in its order.
@@ -37,7 +39,7 @@ class RequestFilter {
   ~RequestFilter();
 
   size_t get_lane_count() const { return lane_count_; }
-  void prefetch_hash(KeyHash hash) const { __builtin_prefetch(find_block(hash)); }
+  void prefetch_hash(KeyHash hash) const { prefetch_line(find_block(hash)); }
   bool may_contain_hash(KeyHash hash) const;
 
   void load_block(uint64_t block_index, const FilterBlock& block);
