@@ -8,7 +8,7 @@ namespace quorate {
 constexpr size_t kPrefetchedLineBytes = 64;
 
 // GCC considers __builtin_prefetch free of side effects, and deletes the calls of a function that does
-// nothing else. The empty asm statement prevents that. See journal/prefetches-and-tlb-misses.md.
+// nothing else. The empty asm statement prevents that. See journal/peak.md.
 template <int is_write = 0, int locality = 3>
 [[gnu::always_inline]] inline void prefetch_line(const void* address) {
   __builtin_prefetch(address, is_write, locality);

@@ -109,9 +109,10 @@ class Assignment {
     pthread_getcpuclockid(pthread_self(), &network_thread_.clock_id);
   }
 
-  void add_foreground_thread() {
+  void add_foreground_thread(ForegroundRole role) {
     const std::lock_guard lock(mutex_);
-    pthread_getcpuclockid(pthread_self(), &foreground_threads_[gettid()].clock_id);
+    Worker& thread = foreground_threads_[gettid()] = {.is_front_end = role == ForegroundRole::kFrontEnd};
+    pthread_getcpuclockid(pthread_self(), &thread.clock_id);
     if (reserved_count_ > 0) apply_mask(gettid());
   }
 
@@ -141,14 +142,18 @@ class Assignment {
     double last_worker = 0;
     double network = 0;  // While it has a reserved CPU, it counts as a worker instead.
     double foreground = 0;
+    double front_end = 0;  // A part of `foreground`.
   };
 
   // `elapsed` is the time since the last call.
   ThreadUsage take_thread_usage(Seconds elapsed, size_t worker_count) {
     const std::lock_guard lock(mutex_);
     ThreadUsage usage;
-    for (auto& [thread_id, thread] : foreground_threads_)
-      usage.foreground += thread.take_cpu_time() / elapsed;
+    for (auto& [thread_id, thread] : foreground_threads_) {
+      const double thread_usage = thread.take_cpu_time() / elapsed;
+      usage.foreground += thread_usage;
+      if (thread.is_front_end) usage.front_end += thread_usage;
+    }
     for (auto& [thread_id, worker] : workers_) {
       const double worker_usage = worker.take_cpu_time() / elapsed;
       usage.workers += worker_usage;
@@ -196,6 +201,7 @@ class Assignment {
     size_t index = 0;
     clockid_t clock_id{};
     Seconds cpu_time{};
+    bool is_front_end = false;
   };
 
   // The reserved CPUs are the last ones, which devices interrupt least. Workers past the
@@ -207,8 +213,11 @@ class Assignment {
     const bool is_worker = worker != workers_.end();
     size_t index = is_worker ? worker->second.index : kNoWorker;
     if (thread_id == network_thread_id_) index = polling.lender_index;
-    if (index < reserved_count_) {
+    const bool is_spread = separation_ == Separation::kSpread;
+    if (index < (is_spread ? get_replay_worker_count(numbers.size()) : reserved_count_)) {
       numbers = numbers.last(index + 1).first(1);
+    } else if (is_spread && !is_worker) {
+      numbers = select_spread_cpus(thread_id);
     } else if (separation_ != Separation::kNone && !is_worker) {
       numbers = select_separated_cpus(thread_id);
     } else if (!is_worker || index < get_worker_count(numbers.size())) {
@@ -217,6 +226,15 @@ class Assignment {
     cpu_set_t cpus{};
     for (const int number : numbers) CPU_SET(number, &cpus);
     sched_setaffinity(thread_id, sizeof cpus, &cpus);
+  }
+
+  std::span<const int> select_spread_cpus(pid_t thread_id) const {
+    const std::span<const int> numbers = cpu_numbers_;
+    const size_t front_end_count = ThreadSeparation::count_front_end_cpus(numbers.size());
+    if (thread_id == network_thread_id_) return numbers.subspan(front_end_count, 1);
+    const auto thread = foreground_threads_.find(thread_id);
+    const bool is_front_end = thread != foreground_threads_.end() && thread->second.is_front_end;
+    return numbers.first(is_front_end ? front_end_count : numbers.size() - reserved_count_);
   }
 
   std::span<const int> select_separated_cpus(pid_t thread_id) const {
@@ -254,7 +272,8 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
       metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
   auto& separation_gauge =
       metrics::get_gauge("quorate_thread_separation_level",
-                         "1 if background threads run apart, 2 if the network thread does too");
+                         "1 if background threads run apart, 2 if the network thread does too, 3 if only "
+                         "the busiest threads do");
   CpuPlan plan;
   ThreadSeparation separation;
   TimePoint sampled_at = Clock::now();
@@ -290,11 +309,13 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.is_shedding_load = is_shedding_load;
     size_t reserved_count = plan.update(usage, now);
     const double background_usage = usage.other_threads - threads.network - threads.foreground;
-    const ThreadSeparation::Usage groups{usage.cpu_count, reserved_count,     threads.last_worker,
-                                         threads.network, threads.foreground, background_usage};
+    const ThreadSeparation::Usage groups{usage.cpu_count,  reserved_count,     threads.last_worker,
+                                         threads.network,  threads.foreground, background_usage,
+                                         threads.front_end};
     // A polling network thread takes the last worker's CPU.
     const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
-    if (level != Separation::kNone) reserved_count = get_worker_count(usage.cpu_count);
+    if (level == Separation::kBackground || level == Separation::kNetwork)
+      reserved_count = get_worker_count(usage.cpu_count);
     get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, level);
     separation_gauge.Set(static_cast<double>(level));
     get_assignment().update_polling(plan);
@@ -359,9 +380,9 @@ WorkerCpuScope::~WorkerCpuScope() {
   get_assignment().remove_calling_thread();
 }
 
-void register_foreground_thread() {
+void register_foreground_thread(ForegroundRole role) {
   thread_local const absl::Cleanup unregister = [] { get_assignment().remove_calling_thread(); };
-  get_assignment().add_foreground_thread();
+  get_assignment().add_foreground_thread(role);
 }
 
 void register_network_thread() {

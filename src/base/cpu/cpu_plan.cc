@@ -35,6 +35,10 @@ size_t get_worker_count(size_t cpu_count) {
                             kMaxUsefulWorkerCount);
 }
 
+size_t get_replay_worker_count(size_t cpu_count) {
+  return std::max(get_worker_count(cpu_count), std::min<size_t>(cpu_count - 1, 3));
+}
+
 size_t CpuPlan::update(const Usage& usage, TimePoint now) {
   const size_t reserved_count = count_reserved_cpus(usage, now);
   const bool was_polling =

@@ -51,5 +51,7 @@ class CpuPlan {
 
 // The workers that a pool should run at once: about half of the CPUs, since the other threads need the rest.
 size_t get_worker_count(size_t cpu_count);
+// The same for a follower, whose other threads need about one CPU. So even four CPUs have room for three.
+size_t get_replay_worker_count(size_t cpu_count);
 
 }  // namespace quorate

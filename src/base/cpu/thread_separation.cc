@@ -1,5 +1,6 @@
 #include "base/cpu/thread_separation.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/cpu/cpu_plan.h"
@@ -23,7 +24,18 @@ bool ThreadSeparation::LoadLimit::update(double load, TimePoint now) {
   return now >= full_until_;
 }
 
+size_t ThreadSeparation::count_front_end_cpus(size_t cpu_count) {
+  return std::max<size_t>(cpu_count - get_replay_worker_count(cpu_count), 2) - 1;
+}
+
 ThreadSeparation::Level ThreadSeparation::update(const Usage& usage, TimePoint now) {
+  const bool has_front_end_room = front_end_cpus_.update(
+      usage.front_end / static_cast<double>(count_front_end_cpus(usage.cpu_count)), now);
+  const Level level = select_background_level(usage, now);
+  return level == Level::kNone && usage.reserved_count > 0 && has_front_end_room ? Level::kSpread : level;
+}
+
+ThreadSeparation::Level ThreadSeparation::select_background_level(const Usage& usage, TimePoint now) {
   const size_t worker_count = get_worker_count(usage.cpu_count);
   if (worker_count < kMinWorkerCount) return Level::kNone;
   const auto shared_count = static_cast<double>(usage.cpu_count - worker_count);

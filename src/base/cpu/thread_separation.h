@@ -17,6 +17,10 @@ class ThreadSeparation {
     kNone,
     kBackground,  // Every worker has a reserved CPU, and the background threads run on the last worker's.
     kNetwork,     // Also, the network thread has one of the shared CPUs to itself.
+    // For a higher load, or four CPUs. Each worker, the network thread and the front end have different
+    // CPUs, and all other threads use any that is not reserved. A kernel that packs the threads that it
+    // wakes would otherwise leave CPUs idle while threads queue. See journal/peak.md.
+    kSpread,
   };
 
   // Of one period, in CPUs.
@@ -27,7 +31,11 @@ class ThreadSeparation {
     double network = 0;
     double foreground = 0;
     double background = 0;
+    double front_end = 0;  // A part of `foreground`.
   };
+
+  // For kSpread. The network thread has the next CPU, which is the last worker's if no other remains.
+  static size_t count_front_end_cpus(size_t cpu_count);
 
   Level update(const Usage& usage, TimePoint now);
 
@@ -45,9 +53,12 @@ class ThreadSeparation {
     TimePoint full_until_;
   };
 
+  Level select_background_level(const Usage& usage, TimePoint now);
+
   LoadLimit last_cpu_{0.75};  // Its worker must be able to take up a backlog.
   LoadLimit shared_cpus_{0.85};
   LoadLimit foreground_cpus_{0.85};
+  LoadLimit front_end_cpus_{0.9};
 };
 
 }  // namespace quorate
