@@ -53,14 +53,60 @@ The steal then ended. These are single runs.
 | 3d80b6a9 | 43, 43, 42, 36, 34, 34 | 26.9; 31 to 32 |
 | 855c275b | 50, 43, 49, 47, 48, 56 | 21.0; 21 to 22 |
 
-## What remains
+## Where the p99 comes from
 
-- **The p99 passes 50 ms at two thirds of the saturation rate.** That cause is not isolated; `peak --breakdown` at 70,000 to 85,000 is the next measurement. No rate was held for 30 s.
-- **Saturation is the sum of all threads:** five CPUs at 50 µs and four at 41 both give about 98,000 a second. Six CPUs for each node of the master's site and four for the others ran only under steal, and showed nothing.
-- **The third replay worker on four CPUs has no measurement of its own in a cluster.** Under steal, the far followers' workers waited 12 to 14 µs a command for a CPU.
-- The profile covers neither the front end nor the network thread, which have 14 µs of the master's.
+Commit 12874e36 (not on the main branch) has switches, and the first two changes of the next section. It ran in the default build on an idle Zen 3 host, with at most 0.1 CPUs stolen: `burst --breakdown` for 8 s, one run of each row.
+At 140,000 offered, it acknowledged about 104,000 a second. The rows are at 92% of that, which is 95,600. Latency is in ms, and CPU time in µs a command.
+
+| variant | p99 of the first second | of the later ones | p50 in the far site | master; followers |
+| --- | --- | --- | --- | --- |
+| the defaults | 103 | 26 to 56 | 100 | 43; 34 to 36 |
+| no reserved CPU | 185 | 25 to 262 | 262 | 45; 35 to 37 |
+| three reserved CPUs of five, and two of four | 175 | 40 to 68 | 230 | 44; 35 to 36 |
+| rounds twice as long | 108 | 29 to 46 | 96 | 43; 33 to 34 |
+| four times the backlog for each worker, and no spin | 190 | 35 to 165 | 240 | 45; 33 to 35 |
+| groups of 16 instead of 8 | 131 | 51 to 264 | 439 | 45; 35 to 37 |
+| those three together, with rounds three times as long | 256 | 55 to 244 | 503 | 45; 33 to 36 |
+| six CPUs for each node of site a, and four for the others | 133 | 42 to 81 | 172 | 46; 34 to 36 |
+
+No variant was better than the defaults. At 85,300 for 30 s, the p99 was 57, and that of single seconds 23 to 86. There are three causes.
+
+1. **The first second.** All accounts are then in 4 to 30 leaves. In `engine_benchmark --commands 15000`, three workers execute 101,000 to 118,000 commands a second on the master, which puts conflicting ones last.
+   A follower must keep the log's order, and its three replay 71,000 to 73,000, where one replays 78,000. A backlog of 100 ms follows. That second is 3% of a run of 30 s, so it decides the p99 of `burst`. `peak` does not count a step's first second.
+2. **The nodes with four CPUs fall behind,** and from 0.4 s on the master [pauses for them](voter-pacing.md). They then used 3.0 CPUs, while 2.3 of their threads waited for one, on average. The machine had 6 to 8 idle CPUs.
+   This guest kernel packs the threads that it wakes onto busy CPUs. The third replay worker had no reserved CPU and could run on any, including those of the first two.
+3. **A near follower stalls for 10 to 40 ms,** and the quorum needs all three. [thread-separation.md](thread-separation.md) traces that to the clearing of huge pages.
+
+**Capacity does not fall past saturation.** The 60,500 above is goodput, which counts only replies within 1 s. At 140,000 offered, the seconds after the first acknowledged 94,000 to 114,000, and the backlog waited in the generator.
+
+## Prefetches, and TLB misses
+
+The profile looks flat by function, but single instructions had most of several functions' samples. The shares are of the master's worker in `engine_benchmark --append`, with both programs running at once on a busy machine.
+
+| change | why | share before → after |
+| --- | --- | --- |
+| `prefetch_line` ends with an empty `asm volatile` | GCC 12 takes a function that only calls `__builtin_prefetch` for pure, and had deleted the calls that prefetch the request filters and the queue's next tasks. | the filters' probe 1.1% → under 0.7%; the queue 1.9% → under 1.4% |
+| a thread prefetches one line of each of the 32 page buffers that it takes from the pool | A prefetch does not retire until its address is translated, which took about 160 ns for each written page. The 32 page walks overlap. | 3.1% → 1.3% and a rest under 0.7% |
+| the sequencer prefetches the next 512 bytes of its batch | The copy into a new buffer missed the cache under the master's lock, for 0.6 to 1.1%. | not timed |
+
+With the programs sharing one CPU, the first change saved 1.3% on the master and 1.2% on a follower. The second saved nothing there, and I have only its shares as evidence.
+
+## Spreading the threads
+
+Against the second cause, `ThreadSeparation` has a level for the loads at which its others end. Each worker, the network thread and the front end then have different CPUs; on four, the network thread shares the third worker's.
+The remaining threads use any CPU that is not reserved. The level ends when the front end fills 90% of its CPUs.
 
 ## The roofline
 
-On that host, the master's threads outside execution take 22 µs a command: the front end 8, the network 6, compression 2.5, and storage 4. With five CPUs, 120,000 a second leaves 19 µs for execution, at no idle time.
-One worker alone on the machine needs 15 to 19 without the profile, so the target needs a faster host, or more CPUs for the master. `append` has one worker, which must take under 16.7 µs for 60,000 a second.
+A follower takes 20 µs a command for replay, 7 for the front end, 3 for the network and 3.5 for storage. Four CPUs then give 119,000 a second with no idle time. The master takes 24.6, 8, 5.7 and 5, and five CPUs give 115,000.
+So 120,000 with a p99 of 50 ms needs about a fifth less CPU time, a faster host, or more CPUs for each node.
+
+`append` has one worker, which took 21.3 µs and so 47,000 commands a second. It must take under 16.7 for 60,000. On a Zen 5 host it took 15.7 to 16.0 in `engine_benchmark`.
+
+| not built | bound, as a share of the workers' time |
+| --- | --- |
+| prefetch the key of `enqueue_unique`, and know absent keys without RocksDB | 2.3% and 2.8%, on the master |
+| a search hint also lists its pages' versions, which saves three dependent loads for each | 2% |
+| for `append`, a second worker decodes and descends while the first executes | 14%, less 3 to 10% for the cache lines that move at each turn, and a CPU that spins |
+| for `append`, a second worker runs the jobs | 7% |
+| a compiler profile for the front end and the network thread | Half of their time is the kernel's. 13% of the front end's path of writes is 0.2 µs, for a second training program in every build. |
