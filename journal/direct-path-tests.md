@@ -49,3 +49,7 @@ All planted bugs were in statements that the generator writes. These real ones w
 | A statement that fell back locked no row. | The observer's restart dropped the lock probe. | It keeps it. |
 
 The lesson of the first two: copy an opcode's meaning exactly, even where another form seems equal.
+
+## All suites on both paths
+
+At 7f4f34cf, the 2,351 end-to-end tests and the 51 unit test programs passed with `QUORATE_COMPARE_PATHS=1`, and no comparison aborted a process.

@@ -94,7 +94,8 @@ With the programs sharing one CPU, the first change saved 1.3% on the master and
 ## Spreading the threads
 
 Against the second cause, `ThreadSeparation` has a level for the loads at which its others end. Each worker, the network thread and the front end then have different CPUs; on four, the network thread shares the third worker's.
-The remaining threads use any CPU that is not reserved. The level ends when the front end fills 90% of its CPUs.
+The remaining threads use any CPU that is not reserved. A front end on one CPU cannot show how much more it needs, and pinning it made transaction blocks slower. So the level requires that the workers use over 1.5 CPUs
+and twice the front end's time, that the front end fills under 90% of its CPUs, and that no write is refused.
 
 ## The roofline
 

@@ -309,9 +309,15 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.is_shedding_load = is_shedding_load;
     size_t reserved_count = plan.update(usage, now);
     const double background_usage = usage.other_threads - threads.network - threads.foreground;
-    const ThreadSeparation::Usage groups{usage.cpu_count,  reserved_count,     threads.last_worker,
-                                         threads.network,  threads.foreground, background_usage,
-                                         threads.front_end};
+    const ThreadSeparation::Usage groups{.cpu_count = usage.cpu_count,
+                                         .reserved_count = reserved_count,
+                                         .last_worker = threads.last_worker,
+                                         .network = threads.network,
+                                         .foreground = threads.foreground,
+                                         .background = background_usage,
+                                         .front_end = threads.front_end,
+                                         .workers = threads.workers,
+                                         .is_shedding_load = usage.is_shedding_load};
     // A polling network thread takes the last worker's CPU.
     const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
     if (level == Separation::kBackground || level == Separation::kNetwork)

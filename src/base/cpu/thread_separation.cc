@@ -29,10 +29,18 @@ size_t ThreadSeparation::count_front_end_cpus(size_t cpu_count) {
 }
 
 ThreadSeparation::Level ThreadSeparation::update(const Usage& usage, TimePoint now) {
-  const bool has_front_end_room = front_end_cpus_.update(
-      usage.front_end / static_cast<double>(count_front_end_cpus(usage.cpu_count)), now);
   const Level level = select_background_level(usage, now);
-  return level == Level::kNone && usage.reserved_count > 0 && has_front_end_room ? Level::kSpread : level;
+  return should_spread(usage, now) && level == Level::kNone ? Level::kSpread : level;
+}
+
+bool ThreadSeparation::should_spread(const Usage& usage, TimePoint now) {
+  const auto front_end_cpu_count = static_cast<double>(count_front_end_cpus(usage.cpu_count));
+  const bool has_front_end_room = front_end_cpus_.update(usage.front_end / front_end_cpu_count, now);
+  const bool are_workers_busy = !workers_.update(usage.workers, now);
+  const bool do_workers_dominate =
+      front_end_share_.update(usage.front_end / std::max(usage.workers, 1.0), now);
+  return usage.reserved_count > 0 && !usage.is_shedding_load && has_front_end_room && are_workers_busy &&
+         do_workers_dominate;
 }
 
 ThreadSeparation::Level ThreadSeparation::select_background_level(const Usage& usage, TimePoint now) {

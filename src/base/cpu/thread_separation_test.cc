@@ -32,18 +32,22 @@ TEST_F(ThreadSeparationTest, NeedsEnoughCpusThatTheNodeOwns) {
 }
 
 TEST_F(ThreadSeparationTest, EndsWhileAGroupFillsItsCpus) {
-  EXPECT_EQ(report_usage({5, 3, /*last_worker=*/0.7, 0.5, 0.6, 0.2}), kSpread);
-  EXPECT_EQ(report_usage({5, 3, 0, 0.5, 0.6, /*background=*/0.95}), kSpread);
+  EXPECT_EQ(report_usage({5, 3, /*last_worker=*/0.7, 0.5, 0.6, 0.2}), kNone);
+  EXPECT_EQ(report_usage({5, 3, 0, 0.5, 0.6, /*background=*/0.95}), kNone);
   EXPECT_EQ(report_usage({5, 3, 0.1, 0.5, /*foreground=*/0.95, 0.2}), kBackground);
-  EXPECT_EQ(report_usage({5, 3, 0.1, 0.5, /*foreground=*/1.4, 0.2, /*front_end=*/1.2}), kNone);
+  EXPECT_EQ(report_usage({5, 3, 0.1, 0.5, /*foreground=*/1.4, 0.2}), kNone);
   EXPECT_EQ(report_usage({8, 4, 0.1, 0.5, /*foreground=*/2, 0.2}), kNetwork);
 }
 
-TEST_F(ThreadSeparationTest, SpreadsThreadsWhileTheFrontEndHasRoom) {
-  EXPECT_EQ(report_usage({/*cpu_count=*/4, 2, 0.9, 0.3, 0.9, 0.2, /*front_end=*/0.7}), kSpread);
-  EXPECT_EQ(report_usage({4, 2, 0.9, 0.3, 1.2, 0.2, /*front_end=*/1}), kNone);
-  EXPECT_EQ(report_usage({/*cpu_count=*/8, 3, 0.9, 0.6, 2.8, 0.2, /*front_end=*/2.4}), kSpread);
-  EXPECT_EQ(report_usage({8, /*reserved_count=*/0, 0.9, 0.6, 2.8, 0.2, 2.4}, /*period_count=*/1), kNone);
+TEST_F(ThreadSeparationTest, SpreadsThreadsWhileWritesDominateAndTheFrontEndHasRoom) {
+  EXPECT_EQ(report_usage({/*cpu_count=*/4, 2, 0.9, 0.3, 0.9, 0.2, /*front_end=*/0.7, /*workers=*/2}),
+            kSpread);
+  EXPECT_EQ(report_usage({4, 2, 0.9, 0.3, 1.2, 0.2, /*front_end=*/1, 2.5}), kNone);
+  EXPECT_EQ(report_usage({4, 2, 0.9, 0.3, 1.2, 0.2, 0.85, /*workers=*/1.6}), kNone);
+  EXPECT_EQ(report_usage({4, 2, 0.2, 0.3, 0.6, 0.2, 0.4, /*workers=*/1.2}), kNone);
+  EXPECT_EQ(report_usage({/*cpu_count=*/8, 3, 0.9, 0.6, 2, 0.2, /*front_end=*/1.5, 3.6}), kSpread);
+  EXPECT_EQ(report_usage({8, /*reserved_count=*/0, 0.9, 0.6, 2, 0.2, 1.5, 3.6}, /*period_count=*/1), kNone);
+  EXPECT_EQ(report_usage({8, 3, 0.9, 0.6, 2, 0.2, 1.5, 3.6, /*is_shedding_load=*/true}, 1), kNone);
 }
 
 TEST_F(ThreadSeparationTest, SpreadFrontEndAndNetworkThreadHaveNoReservedCpu) {
@@ -59,8 +63,8 @@ TEST_F(ThreadSeparationTest, SurvivesOneBusyPeriodAndReturnsAfterADelay) {
   constexpr ThreadSeparation::Usage kBusyUsage{5, 3, 0.1, 0.5, 0.6, /*background=*/0.9};
   report_usage(kModerateUsage);
   EXPECT_EQ(report_usage(kBusyUsage, /*period_count=*/1), kNetwork);
-  EXPECT_EQ(report_usage(kBusyUsage), kSpread);
-  EXPECT_EQ(report_usage(kModerateUsage, /*period_count=*/5), kSpread);
+  EXPECT_EQ(report_usage(kBusyUsage), kNone);
+  EXPECT_EQ(report_usage(kModerateUsage, /*period_count=*/5), kNone);
   EXPECT_EQ(report_usage(kModerateUsage), kNetwork);
 }
 
