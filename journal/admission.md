@@ -312,3 +312,16 @@ Six runs a row:
 | rounds of up to 12 ms while the quorum lags | 3 to 21, and about 7% more goodput in the storm; too little for a longer pause at each handover |
 
 None was kept. The remaining cure is to keep copies off the link. A joined retry is sent after all when its connection sends another write, so pipelines defeat joining, and a copy's entry repeats the whole command.
+
+## Shares of the sites when one node is slow
+
+On six machines, one site had got a fifth to a half of the others' rate, and the slow master was blamed. Two runs of six nodes on 12 busy CPUs separate the cases. A script stopped some nodes for 14 of every 19 ms.
+
+| stopped | offered | thousands acknowledged a second in sites a, b, c, over ten seconds |
+| --- | --- | --- |
+| the master | 24,000 | 5.6, 5.6, 5.4 |
+| one node of b and both of c | 30,000 | 1.4, 2.3, 2.5; single seconds differ by more than a factor of ten |
+
+**A slow master is fair,** since the writes then wait in its queue, where the origins take turns. With slow voters they wait behind the master, in the log's order, and a node's share follows only from its own limit.
+A pausing limit is the node's own rate times a delay, so any split of the rate sustains itself. The slow nodes also fell far enough behind to refuse their clients, whose retries made the others refuse.
+Not fixed. The pausing limit could take a term for the node's share of the log, as the refusing one has, and the master would have to slow down before its quorum counts as lagging.

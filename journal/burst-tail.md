@@ -120,8 +120,10 @@ One run each on the idle machine, before the short slices.
 
 ## What remains
 
+[thread-separation.md](thread-separation.md) continues this.
+
 - **The master's other threads** still take about 20 µs a command at saturation. In a profile of two nodes at 70,000 a second, `network` spends 13% on sleeping, 15% on waking other threads, 15% in TCP and 20% on tracking and answering writes.
   The front end spends 20% in `send`, 11% on sleeping and 15% on reads. `seal` is zstd. No function has over 4%, so the lever is fewer wake-ups and system calls.
-- **A slow master makes overload unfair.** On six machines with stolen CPUs, once the far site and once the master's own got a fifth to a half of the others' rate. I have not reproduced that on one machine.
+- **A slow master makes overload unfair.** On six machines with stolen CPUs, once the far site and once the master's own got a fifth to a half of the others' rate. The cause is [slow voters](admission.md#shares-of-the-sites-when-one-node-is-slow), not the master.
 - `lossy`, `narrow`, `catch-up` and `storm-failover` were not run again.
 - Compressing request IDs is most of a record flush, although UUIDs and fingerprints hardly compress.

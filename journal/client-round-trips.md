@@ -14,3 +14,9 @@ It took 14% of the front end's time in `burst`, which is more than the reads the
 A statement of that batch takes 13 µs in SQL and about as much in the session. Two thirds of the front end's samples are in the kernel, sleeping and waking. One binary's batch took from 50 to 210 ms, by where the kernel put the two threads.
 
 So after eight requests of one connection, each within 200 µs of the last reply, the thread polls for the next one for that long (`RequestLoopDetector`). Any other event ends that, so a loaded node never polls, nor does one whose client is far away.
+
+## Logins and prepared statements
+
+The login's steps are those of e1da65a. What made `timing shapes` start slowly is, by reading, the Parse of a named statement: if its parameters' types or its columns are inferred, it now waits for a read index, so that it cannot fix types of an outdated schema.
+`pgbench` prepares synchronously, so a thread with 200 clients stops for 200 round trips, or 2 s, for each statement of its script. The shapes with unnamed statements showed no such start.
+That round trip, once for each connection and statement, stays: answering before the barrier would let a schema change that follows the Parse decide the types.

@@ -1,5 +1,7 @@
 #include "consensus/peer_monitor.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -98,13 +100,15 @@ void PeerMonitor::run_timers() {
 }
 
 void PeerMonitor::piggyback_pings() {
-  const std::vector<OutgoingMessage>& messages = context_.output.messages;
-  for (size_t index = 0, count = messages.size(); index < count; ++index) {
-    const auto& body = messages[index].message.body;
-    if (!std::holds_alternative<Heartbeat>(body) && !std::holds_alternative<Ping>(body)) continue;
-    const auto entry = peers_.find(messages[index].to);
+  absl::InlinedVector<NodeId, 8> receivers;
+  for (const auto& [id, message] : context_.output.messages) {
+    if (std::holds_alternative<Heartbeat>(message.body) || std::holds_alternative<Ping>(message.body))
+      receivers.push_back(id);
+  }
+  for (const NodeId id : receivers) {
+    const auto entry = peers_.find(id);
     if (entry == peers_.end()) continue;
-    auto& [id, peer] = *entry;
+    Peer& peer = entry->second;
     if (context_.now - peer.ping_time >= peer.ping_interval * kEarliestPingPercent / 100) send_ping(id, peer);
   }
 }

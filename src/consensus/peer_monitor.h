@@ -24,7 +24,7 @@ class PeerMonitor {
   void on_ping(NodeId from, const Ping& ping);
   void run_timers();
   // Call after all timers. Sends the pings that are nearly due to the peers that get a heartbeat or a ping's
-  // reply anyway, which saves an idle node a third of its wake-ups.
+  // reply anyway, which saves an idle node wake-ups.
   void piggyback_pings();
   // Pings `id` at the next tick, whatever its interval.
   void request_ping(NodeId id);
