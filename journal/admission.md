@@ -320,7 +320,7 @@ On six machines, one site had got a fifth to a half of the others' rate, and the
 | stopped | offered | thousands acknowledged a second in sites a, b, c, over ten seconds |
 | --- | --- | --- |
 | the master | 24,000 | 5.6, 5.6, 5.4 |
-| one node of b and both of c | 30,000 | 1.4, 2.3, 2.5; single seconds differ by more than a factor of ten |
+| one node of b and both of c | 30,000 | 1.6, 3.0, 2.1; single seconds differ by more than a factor of ten |
 
 **A slow master is fair,** since the writes then wait in its queue, where the origins take turns. With slow voters they wait behind the master, in the log's order, and a node's share follows only from its own limit.
 A pausing limit is the node's own rate times a delay, so any split of the rate sustains itself. The slow nodes also fell far enough behind to refuse their clients, whose retries made the others refuse.

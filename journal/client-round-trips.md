@@ -17,6 +17,7 @@ So after eight requests of one connection, each within 200 µs of the last reply
 
 ## Logins and prepared statements
 
-The login's steps are those of e1da65a. What made `timing shapes` start slowly is, by reading, the Parse of a named statement: if its parameters' types or its columns are inferred, it now waits for a read index, so that it cannot fix types of an outdated schema.
-`pgbench` prepares synchronously, so a thread with 200 clients stops for 200 round trips, or 2 s, for each statement of its script. The shapes with unnamed statements showed no such start.
-That round trip, once for each connection and statement, stays: answering before the barrier would let a schema change that follows the Parse decide the types.
+They are no slower. A login takes one read index, and so does the Parse of a named statement with inferred types, on e1da65a as now. Over 40 connections on a busy machine, the medians were 19.7 ms for a login and 11.5 for a Parse.
+An unoptimized e1da65a took 25.2 and 14.3. My guess that the Parse's round trip was new was wrong.
+
+`pgbench` does both synchronously, so a thread with 200 clients needs 4 s to log in, and stops for 2 s for each statement that it prepares. A run of 5 s measured only that, and a few percent decided which part it saw.
