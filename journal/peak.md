@@ -97,6 +97,9 @@ Against the second cause, `ThreadSeparation` has a level for the loads at which 
 The remaining threads use any CPU that is not reserved. A front end on one CPU cannot show how much more it needs, and pinning it made transaction blocks slower. So the level requires that the workers use over 1.5 CPUs
 and twice the front end's time, that the front end fills under 90% of its CPUs, and that no write is refused.
 
+While no CPU is reserved, the first worker stays on one CPU, which other threads may use too. In `blocks`, with that switch drawn anew every 400 ms (commit 1ab22633, not on the main branch),
+it lowered the p50 and p99 by 10 and 12% at 30,000 a second, and by 19 and 17% at 38,000. The standard errors were 4 to 12 points.
+
 ## The roofline
 
 A follower takes 20 µs a command for replay, 7 for the front end, 3 for the network and 3.5 for storage. Four CPUs then give 119,000 a second with no idle time. The master takes 24.6, 8, 5.7 and 5, and five CPUs give 115,000.

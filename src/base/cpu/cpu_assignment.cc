@@ -92,6 +92,10 @@ std::optional<UnusedTime> read_unused_time(const cpu_set_t& cpus) {
   return time;
 }
 
+bool reserves_all_workers(Separation level) {
+  return level == Separation::kBackground || level == Separation::kNetwork;
+}
+
 // Thread-safe.
 class Assignment {
  public:
@@ -100,7 +104,7 @@ class Assignment {
     pthread_getcpuclockid(pthread_self(), &clock_id);
     const std::lock_guard lock(mutex_);
     workers_[gettid()] = {worker_index, clock_id};
-    if (reserved_count_ > 0) apply_mask(gettid());
+    if (count_pinned_workers() > 0) apply_mask(gettid());
   }
 
   void add_network_thread() {
@@ -113,7 +117,7 @@ class Assignment {
     const std::lock_guard lock(mutex_);
     Worker& thread = foreground_threads_[gettid()] = {.is_front_end = role == ForegroundRole::kFrontEnd};
     pthread_getcpuclockid(pthread_self(), &thread.clock_id);
-    if (reserved_count_ > 0) apply_mask(gettid());
+    if (count_pinned_workers() > 0) apply_mask(gettid());
   }
 
   void remove_calling_thread() {
@@ -124,7 +128,7 @@ class Assignment {
 
   void assign_calling_thread() {
     const std::lock_guard lock(mutex_);
-    if (reserved_count_ > 0) apply_mask(gettid());
+    if (count_pinned_workers() > 0) apply_mask(gettid());
   }
 
   // Later updates leave the calling thread alone.
@@ -178,7 +182,7 @@ class Assignment {
   void update_masks(std::vector<int> cpu_numbers, size_t reserved_count, Separation separation) {
     const std::lock_guard lock(mutex_);
     if (std::exchange(separation_, separation) == separation && reserved_count == reserved_count_ &&
-        (reserved_count == 0 || std::ranges::is_permutation(cpu_numbers, cpu_numbers_)))
+        (count_pinned_workers() == 0 || std::ranges::is_permutation(cpu_numbers, cpu_numbers_)))
       return;
     cpu_numbers_ = sort_by_interrupts(std::move(cpu_numbers));
     reserved_count_ = reserved_count;
@@ -204,6 +208,12 @@ class Assignment {
     bool is_front_end = false;
   };
 
+  // Those past `reserved_count_` share their CPUs with other threads.
+  size_t count_pinned_workers() const {
+    if (separation_ == Separation::kSpread) return get_replay_worker_count(cpu_numbers_.size());
+    return separation_ == Separation::kFirstWorker ? 1 : reserved_count_;
+  }
+
   // The reserved CPUs are the last ones, which devices interrupt least. Workers past the
   // pool's concurrency stand in for blocked ones, so they may run anywhere. A failure leaves the old mask,
   // which is harmless.
@@ -213,12 +223,11 @@ class Assignment {
     const bool is_worker = worker != workers_.end();
     size_t index = is_worker ? worker->second.index : kNoWorker;
     if (thread_id == network_thread_id_) index = polling.lender_index;
-    const bool is_spread = separation_ == Separation::kSpread;
-    if (index < (is_spread ? get_replay_worker_count(numbers.size()) : reserved_count_)) {
+    if (index < count_pinned_workers()) {
       numbers = numbers.last(index + 1).first(1);
-    } else if (is_spread && !is_worker) {
+    } else if (separation_ == Separation::kSpread && !is_worker) {
       numbers = select_spread_cpus(thread_id);
-    } else if (separation_ != Separation::kNone && !is_worker) {
+    } else if (reserves_all_workers(separation_) && !is_worker) {
       numbers = select_separated_cpus(thread_id);
     } else if (!is_worker || index < get_worker_count(numbers.size())) {
       numbers = numbers.first(numbers.size() - reserved_count_);
@@ -270,10 +279,8 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
       metrics::get_gauge("quorate_polling_threads", "Threads that poll for work instead of sleeping");
   auto& stolen_gauge =
       metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
-  auto& separation_gauge =
-      metrics::get_gauge("quorate_thread_separation_level",
-                         "1 if background threads run apart, 2 if the network thread does too, 3 if only "
-                         "the busiest threads do");
+  auto& separation_gauge = metrics::get_gauge(
+      "quorate_thread_separation_level", "0 to 4: which threads run on separate CPUs; see docs/sizing.md");
   CpuPlan plan;
   ThreadSeparation separation;
   TimePoint sampled_at = Clock::now();
@@ -317,11 +324,11 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
                                          .background = background_usage,
                                          .front_end = threads.front_end,
                                          .workers = threads.workers,
-                                         .is_shedding_load = usage.is_shedding_load};
+                                         .is_shedding_load = usage.is_shedding_load,
+                                         .owns_cpus = plan.owns_cpus()};
     // A polling network thread takes the last worker's CPU.
     const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
-    if (level == Separation::kBackground || level == Separation::kNetwork)
-      reserved_count = get_worker_count(usage.cpu_count);
+    if (reserves_all_workers(level)) reserved_count = get_worker_count(usage.cpu_count);
     get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, level);
     separation_gauge.Set(static_cast<double>(level));
     get_assignment().update_polling(plan);

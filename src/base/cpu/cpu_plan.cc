@@ -61,7 +61,8 @@ size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   } else if (excess_usage < 0 && own_usage_ > kMinOwnUsage && now >= shared_until_) {
     owns_cpus_ = true;
   }
-  if (!owns_cpus_ || usage.cpu_count < kMinCpuCount) return 0;
+  owns_cpus_ &= usage.cpu_count >= kMinCpuCount;
+  if (!owns_cpus_) return 0;
   // The kernel's work for the disk and the network runs on the shared CPUs too.
   const double shared_demand = other_thread_demand_ + std::max(other_process_usage_, 0.0);
   const size_t shared_count = std::clamp(static_cast<size_t>(std::ceil(shared_demand / kMaxSharedCpuLoad)),

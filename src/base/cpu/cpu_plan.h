@@ -33,6 +33,7 @@ class CpuPlan {
   // Returns the number of reserved CPUs, which is at most get_worker_count(usage.cpu_count).
   size_t update(const Usage& usage, TimePoint now);
   // As of the last update.
+  bool owns_cpus() const { return owns_cpus_; }  // False if they are too few to reserve one.
   bool may_workers_poll() const { return may_workers_poll_; }
   bool may_network_poll() const { return may_network_poll_; }
 

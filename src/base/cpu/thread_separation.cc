@@ -30,7 +30,10 @@ size_t ThreadSeparation::count_front_end_cpus(size_t cpu_count) {
 
 ThreadSeparation::Level ThreadSeparation::update(const Usage& usage, TimePoint now) {
   const Level level = select_background_level(usage, now);
-  return should_spread(usage, now) && level == Level::kNone ? Level::kSpread : level;
+  const bool is_spread = should_spread(usage, now);
+  if (level != Level::kNone) return level;
+  if (is_spread) return Level::kSpread;
+  return usage.owns_cpus && usage.reserved_count == 0 ? Level::kFirstWorker : Level::kNone;
 }
 
 bool ThreadSeparation::should_spread(const Usage& usage, TimePoint now) {

@@ -21,6 +21,9 @@ class ThreadSeparation {
     // CPUs, and all other threads use any that is not reserved. A kernel that packs the threads that it
     // wakes would otherwise leave CPUs idle while threads queue. See journal/peak.md.
     kSpread,
+    // The other threads need every CPU, so none is reserved. The first worker stays on one, which the kernel
+    // then cannot leave idle.
+    kFirstWorker,
   };
 
   // Of one period, in CPUs.
@@ -34,6 +37,7 @@ class ThreadSeparation {
     double front_end = 0;  // A part of `foreground`.
     double workers = 0;
     bool is_shedding_load = false;
+    bool owns_cpus = false;  // By the CpuPlan.
   };
 
   // For kSpread. The network thread has the next CPU, which is the last worker's if no other remains.

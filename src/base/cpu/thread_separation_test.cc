@@ -50,6 +50,14 @@ TEST_F(ThreadSeparationTest, SpreadsThreadsWhileWritesDominateAndTheFrontEndHasR
   EXPECT_EQ(report_usage({8, 3, 0.9, 0.6, 2, 0.2, 1.5, 3.6, /*is_shedding_load=*/true}, 1), kNone);
 }
 
+TEST_F(ThreadSeparationTest, PinsTheFirstWorkerOnOwnCpusOfWhichNoneIsReserved) {
+  ThreadSeparation::Usage usage{
+      .cpu_count = 4, .foreground = 2, .front_end = 1.6, .workers = 1, .owns_cpus = true};
+  EXPECT_EQ(report_usage(usage), kFirstWorker);
+  usage.owns_cpus = false;
+  EXPECT_EQ(report_usage(usage, /*period_count=*/1), kNone);
+}
+
 TEST_F(ThreadSeparationTest, SpreadFrontEndAndNetworkThreadHaveNoReservedCpu) {
   for (size_t cpu_count = 4; cpu_count <= 64; ++cpu_count) {
     const size_t front_end_count = ThreadSeparation::count_front_end_cpus(cpu_count);
