@@ -14,6 +14,8 @@ from support.waiting import wait_until
 from timing.shapes import VARIABLES, Shape
 
 HEADER = "shape                      runs/s  p50 ms  p99 ms  origin µs  master µs follower µs"
+# A thread of pgbench logs in and prepares statements for one client at a time, and each takes a round trip.
+CLIENTS_PER_THREAD = 8
 
 
 def read_cpu_seconds(process_id: int) -> float:
@@ -22,12 +24,13 @@ def read_cpu_seconds(process_id: int) -> float:
 
 
 def read_log(directory: Path) -> tuple[list[int], float]:
-    """Returns the latencies of the successful runs in microseconds, and the seconds that they span."""
+    """Returns the latencies of the successful runs in microseconds, by their end, and the seconds spanned."""
     rows = [line.split() for path in directory.glob("log.*") for line in path.read_text().splitlines()]
     if not rows:
         raise RuntimeError("pgbench finished no run: its logins count toward --seconds, so raise that")
-    end_times = [int(row[4]) + int(row[5]) / 1e6 for row in rows]
-    return [int(row[2]) for row in rows if row[2].isdigit()], max(end_times) - min(end_times)
+    runs = sorted((int(row[4]) * 10**6 + int(row[5]), int(row[2])) for row in rows if row[2].isdigit())
+    start_us = min(end_us - latency_us for end_us, latency_us in runs)
+    return [latency_us for _, latency_us in runs], (runs[-1][0] - start_us) / 1e6
 
 
 def run_pgbench(node: Node, shape: Shape, seconds: int, rate: int) -> tuple[list[int], float]:
@@ -35,7 +38,8 @@ def run_pgbench(node: Node, shape: Shape, seconds: int, rate: int) -> tuple[list
     login = conninfo_to_dict(node.connection_string)
     environment = {**os.environ, "PGPASSWORD": login.pop("password")}  # Other users can read arguments.
     with tempfile.TemporaryDirectory() as directory:
-        arguments = ["pgbench", "--no-vacuum", "--file=-", f"--protocol={shape.mode}", "--jobs=4",
+        arguments = ["pgbench", "--no-vacuum", "--file=-", f"--protocol={shape.mode}",
+                     f"--jobs={max(shape.client_count // CLIENTS_PER_THREAD, 4)}",
                      f"--client={shape.client_count}", f"--time={seconds}", "--max-tries=10", "--log",
                      f"--log-prefix={directory}/log", "--define=is_first_run=1", "--random-seed=rand",
                      *([f"--rate={rate}"] if rate else []), make_conninfo(**login)]
@@ -65,6 +69,7 @@ def time_shape(cluster: Cluster, origin: Node, shape: Shape, seconds: int, rate:
     effect_count = cluster.query_replicas(shape.count_query)[0][0] - initial_count
     if effect_count != len(latencies_us):
         raise RuntimeError(f"{len(latencies_us)} runs were acknowledged, but {effect_count} took effect")
-    percentiles = statistics.quantiles(latencies_us, n=100)
+    # The first half includes the runs that fell due during the logins.
+    percentiles = statistics.quantiles(latencies_us[(len(latencies_us) - 1) // 2:], n=100)
     return (f"{len(latencies_us) / elapsed_seconds:8.0f} {percentiles[49] / 1000:7.1f} "
             f"{percentiles[98] / 1000:7.1f} {costs_us[0]:10.0f} {costs_us[1]:10.0f} {costs_us[2]:11.0f}")
