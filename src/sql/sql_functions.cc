@@ -4,9 +4,11 @@
 
 #include <bit>
 #include <boost/endian/conversion.hpp>
+#include <thread>
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
@@ -88,6 +90,21 @@ Value make_bounded_random_integer(Inputs& inputs, std::span<Value> bounds) {
                               static_cast<__int128>(std::bit_cast<unsigned __int128>(bytes) % value_count));
 }
 
+// A replay has nobody who waits for it.
+Value sleep_seconds(const Inputs& inputs, Value& argument) {
+  using Seconds = std::chrono::duration<double>;
+  constexpr Seconds kPollInterval(0.005);
+  if (is_null(argument)) return {};
+  const Seconds duration(get_float_or_nan_argument(argument));
+  const auto start_time = std::chrono::steady_clock::now();
+  for (Seconds remaining = duration; remaining.count() > 0 && !inputs.is_replaying();
+       remaining = duration - (std::chrono::steady_clock::now() - start_time)) {
+    std::this_thread::sleep_for(std::min(remaining, kPollInterval));
+    ExecutionHost::check_interrupt();
+  }
+  return std::string();
+}
+
 Value raise_null_violation(std::span<Value> arguments) {
   throw_sqlite_error(SQLITE_CONSTRAINT_NOTNULL, fmt::format("NOT NULL constraint failed: {}.{}",
                                                             get_text(arguments[0]), get_text(arguments[1])));
@@ -148,6 +165,7 @@ void register_sql_functions(TransactionContext& context) {
                [&](auto arguments) { return make_bounded_random_integer(context.inputs, arguments); });
   add_function("quorate_clock_time", 0,
                [&](auto) { return format_timestamp(context.inputs.advance_clock_us()); });
+  add_function("pg_sleep", 1, [&](auto arguments) { return sleep_seconds(context.inputs, arguments[0]); });
   add_function("current_user", 0, [&](auto) { return context.user; });
   register_sequence_functions(context);
   register_lock_functions(context);

@@ -131,6 +131,33 @@ def test_table_lock_needs_a_block_and_a_table(connection, other, rows):
             int(fetch_value(other, "SHOW quorate.commit_index")))
 
 
+def test_table_locks_conflict_as_in_postgres(connection, other, rows):
+    modes = ["ROW SHARE", "SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"]
+    compatible_modes = [{"SHARE"}, *({"ROW SHARE", mode} for mode in modes[:4])]
+    with expect_sqlstate("25P01"):
+        connection.execute(f"LOCK TABLE {rows}")
+    for held_mode in modes:
+        with connection.transaction():
+            connection.execute(f"LOCK TABLE {rows} IN {held_mode} MODE")
+            for mode in modes:
+                is_free = {held_mode, mode} in compatible_modes
+                with contextlib.nullcontext() if is_free else expect_sqlstate("55P03"), other.transaction():
+                    other.execute(f"LOCK TABLE {rows} IN {mode} MODE NOWAIT")
+
+
+def test_table_lock_serializes_blocks(cluster, connection, rows, pool):
+    def append_rows(node):
+        with node.connect() as client:
+            for _ in range(5):
+                with client.transaction():
+                    client.execute(f"LOCK TABLE {rows}")
+                    last_id = fetch_value(client, f"SELECT max(id) FROM {rows}")
+                    client.execute(f"INSERT INTO {rows} VALUES ({last_id + 1}, 'new')")
+
+    list(pool.map(append_rows, cluster.nodes))
+    assert fetch_value(connection, f"SELECT max(id) FROM {rows}") == 3 + 5 * len(cluster.nodes)
+
+
 def test_copy_locks_the_rows_of_its_query(connection, other, rows):
     connection.execute("BEGIN")
     with connection.cursor().copy(f"COPY (SELECT id FROM {rows} WHERE id = 1 FOR UPDATE) TO STDOUT") as copy:

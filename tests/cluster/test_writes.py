@@ -125,7 +125,7 @@ def test_delete_with_many_parameters_returns_the_last(block):
 
 
 @pytest.mark.parametrize("script, form", [
-    ("LOCK TABLE {0}", "LOCK TABLE in a mode"),
+    ("LOCK TABLE {0} IN ROW EXCLUSIVE MODE", "ROW EXCLUSIVE"),
     ("create or replace trigger {0}_trigger", "CREATE OR REPLACE TRIGGER"),
     ("CREATE UNIQUE INDEX {0}_index ON {0} (value) WHERE id > 0; "
      "INSERT INTO {0} VALUES (1, 'a') ON CONFLICT (value) WHERE (id > 0) = true DO NOTHING", "partial index"),

@@ -43,6 +43,10 @@ SCHEMA_SCRIPT = (Path(__file__).parent / "agreement/schema.sql").read_text() + "
     CREATE MATERIALIZED VIEW totals (total) AS SELECT sum(net) FROM prices; CREATE INDEX ON totals (total);
     CREATE VIEW named_totals (amount) AS TABLE totals;
     CREATE MATERIALIZED VIEW copied_totals AS SELECT amount FROM named_totals;
+    CREATE EXTENSION pg_trgm; CREATE INDEX ON visits USING gin (moods);
+    CREATE INDEX ON users USING gin (email gin_trgm_ops);
+    ALTER TABLE visits ADD CHECK (name IN ('a', 'b'));
+    CREATE VIEW a_ticket AS SELECT nextval('tickets');
     CREATE FUNCTION count_events() RETURNS BIGINT LANGUAGE sql SET search_path = audit, public
         AS 'SELECT count(*) FROM events';
 """
@@ -99,8 +103,8 @@ def test_sqlalchemy_reflects_the_same_tables(connection_strings):
     assert actual == expected
 
 
-@pytest.mark.parametrize("command", [r"\d reports", r"\d audit.events", r"\d users_pkey", r"\dT", r"\di",
-                                     r"\d tickets", r"\df gross", r"\ddp"])
+@pytest.mark.parametrize("command", [r"\d reports", r"\d audit.events", r"\d users_pkey", r"\dT mood|price",
+                                     r"\di", r"\d tickets", r"\df gross", r"\ddp"])
 def test_psql_describes_the_same_objects(connection_strings, command):
     expected, actual = (subprocess.check_output(["psql", "--command", command, connection_string], text=True)
                         for connection_string in connection_strings)

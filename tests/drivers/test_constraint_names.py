@@ -54,3 +54,17 @@ def test_error_names_the_constraint(postgres_database, cluster, statements):
         return error.value.sqlstate, error.value.diag.table_name, error.value.diag.constraint_name
 
     assert get_error_fields(cluster.nodes[-1].connection_string) == get_error_fields(postgres_database)
+
+
+@pytest.mark.parametrize("row, message", [
+    ("(1, 1, NULL)", 'duplicate key value violates unique constraint "{0}_pkey"'),
+    ("(2, NULL, NULL)", 'null value in column "n" of relation "{0}" violates not-null constraint'),
+    ("(2, 0, NULL)", 'new row for relation "{0}" violates check constraint "{0}_n_check"'),
+    ("(2, 1, 9)", 'violates foreign key constraint "{0}_parent_fkey"'),
+])
+def test_message_has_the_wording_of_postgres(connection, unique_name, row, message):
+    connection.execute("""CREATE TABLE {0} (id INT PRIMARY KEY, n INT NOT NULL CHECK (n > 0),
+                                            parent INT REFERENCES {0});
+                          INSERT INTO {0} VALUES (1, 1, NULL)""".format(unique_name))
+    with pytest.raises(psycopg.IntegrityError, match=message.format(unique_name)):
+        connection.execute(f"INSERT INTO {unique_name} VALUES {row}")

@@ -242,3 +242,19 @@ def test_merge_needs_only_the_columns_that_it_names(cluster, connection, unique_
             with expect_sqlstate("42501"):
                 user.execute(f"""MERGE INTO {unique_name}_copy c USING {unique_name} s ON c.id = s.id
                                  WHEN MATCHED THEN UPDATE SET name = {value}""")
+
+
+def test_write_to_a_view_needs_the_privilege_on_view_and_table(cluster, connection, unique_name):
+    connection.execute("""CREATE TABLE {0} (n INT); CREATE VIEW {0}_view AS TABLE {0};
+                          CREATE ROLE {0} LOGIN PASSWORD 'secret'""".format(unique_name))
+    with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
+        for relation in (unique_name, f"{unique_name}_view"):
+            connection.execute(f"GRANT INSERT ON {relation} TO {unique_name}")
+            with expect_sqlstate("42501"):
+                user.execute(f"INSERT INTO {unique_name}_view VALUES (1)")
+            connection.execute(f"REVOKE INSERT ON {relation} FROM {unique_name}")
+        connection.execute(f"GRANT INSERT ON {unique_name}, {unique_name}_view TO {unique_name}")
+        assert user.execute(f"INSERT INTO {unique_name}_view VALUES (1)").rowcount == 1
+        for statement in ("SET ROLE admin", "SET SESSION AUTHORIZATION admin"):
+            with expect_sqlstate("22P02"):
+                user.execute(statement)

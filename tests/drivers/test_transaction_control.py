@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 
+import psycopg
 import pytest
 
 from support.protocol import Client, open_session_socket
@@ -65,3 +66,13 @@ def test_random_transaction_control(compare_replies, seed):
         compare_replies(
             generator.choice([Client.run_simple_query, Client.run_with_sync, Client.run_with_flush]),
             [template.format(generator.randint(1, 6), generator.randint(1, 6)) for template in templates])
+
+
+@pytest.mark.parametrize("statement", ["SELECT pg_sleep(600)", "INSERT INTO {} SELECT pg_sleep(600)"])
+def test_timeout_ends_a_sleep(connection, unique_name, statement):
+    connection.execute(f"CREATE TABLE {unique_name} (note TEXT)")
+    connection.execute("SET statement_timeout = '100ms'")
+    with pytest.raises(psycopg.Error) as failure:
+        connection.execute(statement.format(unique_name))
+    # The timeout of a write can also pass while its error is in the log.
+    assert failure.value.sqlstate in ("57014", "40003")

@@ -96,7 +96,7 @@ def list_schema_statements(is_postgres: bool) -> list[str]:
     procedures = [f"CREATE PROCEDURE store_{column.name}(number INTEGER, argument {column.declaration}) AS $$"
                   f"INSERT INTO received (id, {column.name}) VALUES (:number, :argument)$$"
                   for column in VALUE_COLUMNS if not is_postgres]
-    return [*tables, *indexes, _VIEW, *procedures, *map(make_insert, TABLES)]
+    return ["CREATE EXTENSION IF NOT EXISTS pg_trgm", *tables, *indexes, _VIEW, *procedures, *map(make_insert, TABLES)]
 
 
 def qualify_columns(alias: str, columns: list[Column]) -> list[Column]:

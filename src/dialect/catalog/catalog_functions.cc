@@ -79,7 +79,7 @@ Value get_index_definition(Context context, Arguments arguments) {
   const CatalogRelation* index = find_relation(context, arguments[0], ObjectKind::kIndex);
   if (index == nullptr) return {};
   if (get_flag(arguments, 1)) return format_index_column(*index, get_integer_argument(arguments[1]) - 1);
-  Value text = format_index(*index, !get_flag(arguments, 2) || context.qualifies_public());
+  Value text = format_index(*index, !get_flag(arguments, 2) || context.qualifies_public(), context.qualifies_public());
   return get_expression(context, {&text, 1});
 }
 
@@ -141,6 +141,37 @@ Value get_procedure_arguments(Context context, Arguments arguments) {
     return fmt::to_string(fmt::join(parameters, ", "));
   }
   return {};
+}
+
+Value get_function_definition(Context context, Arguments arguments) {
+  const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(arguments[0]));
+  if (entry == nullptr) return {};
+  const std::string name = context.catalog.split_name(entry->name).format_text(/*qualifies_public=*/true);
+  if (entry->kind == ObjectKind::kFunction) return fmt::format("CREATE OR REPLACE FUNCTION {}{}\n", name, entry->source);
+  const std::vector<CatalogProcedure>& procedures = context.catalog.get_procedures();
+  const auto procedure =
+      std::ranges::find(procedures, entry->oid, [](const CatalogProcedure& other) { return other.entry.oid; });
+  if (procedure == procedures.end()) return {};
+  std::vector<std::string> parameters;
+  for (const auto& [parameter, type] : procedure->details.parameters)
+    parameters.push_back(fmt::format("IN {} {}", format_identifier(parameter), format_type_name(type)));
+  return fmt::format("CREATE OR REPLACE PROCEDURE {}({})\n LANGUAGE sql\nAS $procedure$\n{};\n$procedure$\n", name,
+                     fmt::join(parameters, ", "), fmt::join(procedure->details.statements, ";\n"));
+}
+
+// Takes an index, the position of a key, and the name of a property of its order.
+Value check_index_column_property(Context context, Arguments arguments) {
+  const CatalogRelation* index = find_relation(context, arguments[0], ObjectKind::kIndex);
+  const int64_t position = get_integer_argument(arguments[1]);
+  if (index == nullptr || position < 1 || position > std::ssize(index->index.keys)) return {};
+  const IndexKey& key = index->index.keys[position - 1];
+  const Token name{.text = get_text_argument(arguments[2])};
+  if (!name.is_any({"orderable", "asc", "desc", "nulls_first", "nulls_last"}))
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       fmt::format("the property {} of an index is not supported", quote_for_message(name.text)));
+  return int64_t{index->index.method == "btree" &&
+                 name.is_any({"orderable", key.is_descending ? "desc" : "asc",
+                              key.has_nulls_first ? "nulls_first" : "nulls_last"})};
 }
 
 Value get_object_comment(Context context, Arguments arguments) {
@@ -366,6 +397,15 @@ const std::vector<CatalogFunction>& get_functions() {
       {"pg_type_is_visible", {{kOid}}, kBoolean, check_visibility},
       {"pg_function_is_visible", {{kOid}}, kBoolean, check_visibility},
       {"pg_collation_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_conversion_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_opclass_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_operator_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_opfamily_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_statistics_obj_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_ts_config_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_ts_dict_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_ts_parser_is_visible", {{kOid}}, kBoolean, check_visibility},
+      {"pg_ts_template_is_visible", {{kOid}}, kBoolean, check_visibility},
       {"pg_get_userbyid", {{kOid}}, kText, get_user_name},
       {"to_regclass", {{kText}}, kRegClass, find_named_object<kRegClass>},
       {"to_regtype", {{kText}}, kRegType, find_named_object<kRegType>},
@@ -411,6 +451,10 @@ const std::vector<CatalogFunction>& get_functions() {
       {"pg_database_size", {{kText}, {kOid}}, kInt8, get_database_size},
       {"pg_size_pretty", {{kInt8}, {kNumeric}}, kText, format_size},
       {"pg_encoding_to_char", {{kInt4}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
+      {"getdatabaseencoding", {{}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
+      {"pg_client_encoding", {{}}, kText, [](Context, Arguments) -> Value { return "UTF8"; }},
+      {"pg_get_functiondef", {{kOid}}, kText, get_function_definition},
+      {"pg_index_column_has_property", {{kRegClass, kInt4, kText}}, kBoolean, check_index_column_property},
       {"pg_is_in_recovery", {{}}, kBoolean, return_false},
       {"pg_tablespace_location", {{kOid}}, kText, [](Context, Arguments) -> Value { return ""; }},
       {"pg_is_other_temp_schema", {{kOid}}, kBoolean, check_other_temporary_schema},

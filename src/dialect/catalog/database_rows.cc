@@ -53,7 +53,10 @@ void add_type(const CatalogContext& context, Type type, SystemRows& rows) {
                 {"typdelim", ','},
                 {"typelem", static_cast<uint32_t>(element)},
                 {"typarray", static_cast<uint32_t>(get_array_type(type))},
-                {"typinput", get_array_type(element) == type ? kArrayInputOid : get_input_function_oid(type)},
+                {"typinput", get_type_function_oid(type, TypeFunction::kInput)},
+{"typoutput", get_type_function_oid(type, TypeFunction::kOutput)},
+{"typreceive", get_type_function_oid(type, TypeFunction::kReceive)},
+{"typsend", get_type_function_oid(type, TypeFunction::kSend)},
                 {"typalign", 'i'},
                 {"typstorage", get_type_size(type) < 0 ? 'x' : 'p'},
                 {"typtypmod", -1},
@@ -83,7 +86,7 @@ void add_types(const CatalogContext& context, SystemRows& rows) {
   }
   for (const CatalogEnum& type : context.catalog.get_enums()) {
     add_type(context, static_cast<Type>(type.entry.oid), rows);
-    rows.set_fields({{"typnamespace", type.schema_oid}, {"typtype", 'e'}, {"typinput", kEnumInputOid}});
+    rows.set_fields({{"typnamespace", type.schema_oid}, {"typtype", 'e'}});
     add_type(context, get_array_type(static_cast<Type>(type.entry.oid)), rows);
     rows.set_fields({{"typnamespace", type.schema_oid}});
   }
@@ -160,6 +163,14 @@ void add_functions(const CatalogContext& context, SystemRows& rows) {
 
 void add_procedures(const CatalogContext& context, SystemRows& rows) {
   constexpr int64_t kVoidOid = 2278;
+  // The only built-in function that is listed. Npgsql recognizes array types by it.
+  rows.add_row({{"oid", get_type_function_oid(Type::kTextArray, TypeFunction::kReceive)},
+                {"proname", "array_recv"},
+                {"pronamespace", kCatalogSchemaOid},
+                {"proowner", kAdminOid},
+                {"prokind", 'f'},
+                {"provolatile", 's'},
+                {"proparallel", 's'}});
   add_functions(context, rows);
   for (const auto& [entry, details] : context.catalog.get_procedures()) {
     std::vector<int64_t> types;

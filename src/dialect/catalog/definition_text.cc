@@ -88,6 +88,29 @@ std::string format_foreign_key(const CatalogConstraint& constraint, bool qualifi
   return text + key.format_timing();
 }
 
+// PostgreSQL's normal form of a check "column IN ('a', 'b')" on a text, from which ORMs read an enumeration.
+std::optional<std::string> format_list_test(const CatalogConstraint& check, bool is_pretty) {
+  const std::string condition = normalize_expression(check.entry.source);
+  TokenCursor cursor(condition);
+  if (!cursor.peek_token().is_identifier()) return std::nullopt;
+  const CatalogColumn* column = find_by_name(check.table->columns, cursor.read_name());
+  if (column == nullptr || (column->type.type != Type::kText && column->type.type != Type::kVarchar) ||
+      !cursor.accept_sequence({"IN", "("}))
+    return std::nullopt;
+  std::vector<std::string> items;
+  do {
+    if (cursor.peek_token().kind != TokenKind::kString) return std::nullopt;
+    items.push_back(quote_literal(cursor.read_string()) + "::" + format_type_name({column->type.type}));
+  } while (cursor.accept_token(","));
+  if (items.size() < 2 || !cursor.accept_token(")") || !cursor.is_at_end()) return std::nullopt;
+  const auto enclose_text = [&](const std::string& text) { return is_pretty ? text : "(" + text + ")"; };
+  const auto convert_text = [&](const std::string& text, std::string_view cast) {
+    return column->type.type == Type::kText ? text : enclose_text(text).append(cast);
+  };
+  return enclose_text(fmt::format("{} = ANY ({})", convert_text(format_identifier(column->name), "::text"),
+                                  convert_text(fmt::format("ARRAY[{}]", fmt::join(items, ", ")), "::text[]")));
+}
+
 }  // namespace
 
 std::string enclose_expression(const std::string& expression) {
@@ -169,6 +192,8 @@ std::string format_constraint(const CatalogConstraint& constraint, bool is_prett
                        definition.has_equal_nulls ? kEqualNullsClause : "",
                        format_identifiers(definition.columns), definition.format_timing());
   }
+  if (const std::optional<std::string> test = format_list_test(constraint, is_pretty))
+    return fmt::format("CHECK ({}){}", *test, validity);
   return format_check(constraint.entry,
                       constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source,
                       is_pretty);
@@ -180,13 +205,17 @@ std::string format_check(const CatalogEntry& entry, std::string_view condition, 
                      entry.has_property(property::kNotValid) ? " NOT VALID" : "");
 }
 
-std::string format_index(const CatalogRelation& index, bool qualifies_public) {
+std::string format_index(const CatalogRelation& index, bool qualifies_public, bool is_dump) {
   const IndexDefinition& definition = index.index;
   std::vector<std::string> keys;
-  std::ranges::transform(definition.keys, std::back_inserter(keys), format_index_key);
-  std::string text = fmt::format("CREATE {}INDEX {} ON {} USING btree ({})", index.is_unique ? "UNIQUE " : "",
+  for (IndexKey key : definition.keys) {
+    // The classes of an extension are not in pg_catalog.
+    if (key.operator_class.ends_with("_trgm_ops") && is_dump) key.operator_class.insert(0, "public.");
+    keys.push_back(format_index_key(key));
+  }
+  std::string text = fmt::format("CREATE {}INDEX {} ON {} USING {} ({})", index.is_unique ? "UNIQUE " : "",
                                  format_identifier(index.name.name),
-                                 index.table->name.format_text(qualifies_public), fmt::join(keys, ", "));
+                                 index.table->name.format_text(qualifies_public), definition.method, fmt::join(keys, ", "));
   if (!definition.included_columns.empty())
     text += fmt::format(" INCLUDE ({})", format_identifiers(definition.included_columns));
   if (definition.has_equal_nulls) text += kEqualNullsClause;

@@ -19,7 +19,8 @@ std::string qualify_default(const Catalog& catalog, const std::string& text);
 std::string format_constraint(const CatalogConstraint& constraint, bool is_pretty, bool qualifies_public);
 // `entry` is that of a domain's check or of a table's.
 std::string format_check(const CatalogEntry& entry, std::string_view condition, bool is_pretty);
-std::string format_index(const CatalogRelation& index, bool qualifies_public);
+// With `is_dump`, the reader's search path is empty.
+std::string format_index(const CatalogRelation& index, bool qualifies_public, bool is_dump = false);
 // The key or included column at `position`, which starts at 0, without its options.
 std::string format_index_column(const CatalogRelation& index, size_t position);
 // A relation has its schema unless the session finds it without.

@@ -13,6 +13,9 @@ struct Extension {
 };
 
 inline constexpr auto kExtensions = std::to_array<Extension>({
+    {"btree_gin", "1.3", "support for indexing common datatypes in GIN"},
+    {"btree_gist", "1.7", "support for indexing common datatypes in GiST"},
+    {"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams"},
     {"pgcrypto", "1.3", "cryptographic functions"},
     {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"},
 });

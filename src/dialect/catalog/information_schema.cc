@@ -1,10 +1,11 @@
 // The rows of information_schema.
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "dialect/catalog/definition_text.h"
 #include "dialect/catalog/materialized_views.h"
 #include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/sql_function.h"
 #include "dialect/catalog/type_catalog.h"
 #include "dialect/functions/locale_collations.h"
 #include "dialect/syntax/search_path.h"
@@ -17,6 +18,11 @@ using enum ObjectKind;
 
 const char* format_flag(bool flag) {
   return flag ? "YES" : "NO";
+}
+
+std::string describe_data_type(Type type) {
+  if (get_element_type(type) != Type::kUnknown) return "ARRAY";
+  return is_enum_type(type) ? "USER-DEFINED" : format_type_name({type});
 }
 
 bool is_of_other_session(const CatalogContext& context, const CatalogRelation& relation) {
@@ -111,9 +117,7 @@ void set_column_type(const CatalogContext& context, DeclaredType type, SystemRow
                                       ? context.catalog.find_enum(get_type_oid(get_element_type(type.type)))
                                       : user_type;
   rows.set_fields(
-      {{"data_type", user_type != nullptr                            ? "USER-DEFINED"
-                     : get_element_type(type.type) != Type::kUnknown ? "ARRAY"
-                                                                     : format_type_name({type.type})},
+      {{"data_type", describe_data_type(type.type)},
        {"udt_catalog", context.get_database_name()},
        {"udt_schema", named_type != nullptr ? named_type->name.schema : "pg_catalog"},
        {"udt_name", get_internal_type_name(context.catalog, type.type)}});
@@ -258,6 +262,71 @@ void add_sequences(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
+void add_domains(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogDomain& domain : context.catalog.get_domains()) {
+    const DeclaredType& type = domain.base_type;
+    rows.add_row({{"domain_catalog", context.get_database_name()},
+                  {"domain_schema", domain.name.schema},
+                  {"domain_name", domain.name.name},
+                  {"data_type", describe_data_type(type.type)},
+                  {"character_maximum_length",
+                   is_text_type(type.type) && type.length >= 0 ? Value(int64_t{type.length}) : Value()},
+                  {"domain_default", make_optional_text(domain.default_text)},
+                  {"udt_name", get_internal_type_name(context.catalog, type.type)}});
+  }
+}
+
+void add_routines(const CatalogContext& context, SystemRows& rows) {
+  const auto add_routine = [&](const CatalogEntry& entry, const std::string& body) {
+    const QualifiedName name = context.catalog.split_name(entry.name);
+    rows.add_row({{"specific_catalog", context.get_database_name()},
+                  {"specific_schema", name.schema},
+                  {"specific_name", fmt::format("{}_{}", name.name, entry.oid)},
+                  {"routine_catalog", context.get_database_name()},
+                  {"routine_schema", name.schema},
+                  {"routine_name", name.name},
+                  {"routine_type", entry.kind == kFunction ? "FUNCTION" : "PROCEDURE"},
+                  {"routine_body", "SQL"},
+                  {"routine_definition", body},
+                  {"external_language", "SQL"},
+                  {"is_deterministic", "NO"},
+                  {"security_type", "INVOKER"}});
+  };
+  for (const CatalogEntry& entry : context.catalog.list_entries(kFunction)) {
+    const SqlFunction function = parse_sql_function(entry);
+    const Type type = parse_written_type(function.result_sql).type;
+    add_routine(entry, function.body);
+    rows.set_fields({{"is_deterministic", format_flag(function.volatility == 'i')},
+                     {"data_type", function.result_sql.empty()
+                                       ? "record"
+                                       : type == Type::kUnknown ? "USER-DEFINED" : describe_data_type(type)}});
+  }
+  for (const auto& [entry, details] : context.catalog.get_procedures())
+    add_routine(entry, fmt::format("{};", fmt::join(details.statements, ";\n")));
+}
+
+void add_triggers(const CatalogContext& context, SystemRows& rows) {
+  for (const CatalogRelation& table : context.catalog.get_relations()) {
+    for (const CatalogTrigger& trigger : table.triggers) {
+      TokenCursor cursor(trigger.text);
+      while (!cursor.peek_token().is_any({"INSERT", "UPDATE", "DELETE"})) cursor.read_token();
+      const Token& timing = cursor.get_token(cursor.get_index() - 1);
+      const std::string event = to_upper(cursor.peek_token().text);
+      while (!cursor.peek_token().is("BEGIN")) cursor.read_token();
+      rows.add_row({{"trigger_catalog", context.get_database_name()},
+                    {"trigger_schema", table.name.schema},
+                    {"trigger_name", trigger.entry.name},
+                    {"event_manipulation", event},
+                    {"event_object_catalog", context.get_database_name()},
+                    {"event_object_schema", table.name.schema},
+                    {"event_object_table", table.name.name},
+                    {"action_statement", cursor.get_text({cursor.get_index(), cursor.get_token_count()})},
+                    {"action_orientation", "ROW"},
+                    {"action_timing", timing.is("OF") ? "INSTEAD OF" : timing.is("AFTER") ? "AFTER" : "BEFORE"}});
+    }
+  }
+}
+
 }  // namespace
 
 SystemRowSources list_information_schema_row_sources() {
@@ -272,6 +341,9 @@ SystemRowSources list_information_schema_row_sources() {
           {"information_schema.constraint_column_usage", add_constraint_columns},
           {"information_schema.referential_constraints", add_referential_constraints},
           {"information_schema.check_constraints", add_check_constraints},
+          {"information_schema.domains", add_domains},
+          {"information_schema.routines", add_routines},
+          {"information_schema.triggers", add_triggers},
           {"information_schema.sequences", add_sequences}};
 }
 

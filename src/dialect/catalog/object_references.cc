@@ -23,11 +23,7 @@ NamedOids list_objects(const Catalog& catalog, Type type) {
     schemas.push_back({.oid = kInformationSchemaOid, .name = "information_schema"});
     return schemas;
   }
-  NamedOids functions = {{.oid = kArrayInputOid, .name = "array_in"},
-                         {.oid = kEnumInputOid, .name = "enum_in"}};
-  for (const TypeProperties& properties : get_type_properties())
-    functions.push_back({.oid = get_input_function_oid(properties.type),
-                         .name = fmt::format("{}in", properties.internal_name)});
+  NamedOids functions = get_type_functions();
   std::ranges::transform(catalog.get_procedures(), std::back_inserter(functions), &CatalogProcedure::entry);
   std::ranges::copy(catalog.list_entries(ObjectKind::kFunction), std::back_inserter(functions));
   return functions;

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "dialect/catalog/definition_text.h"
+#include "dialect/catalog/index_methods.h"
 #include "dialect/catalog/materialized_views.h"
 #include "dialect/catalog/object_references.h"
 #include "dialect/catalog/privileges.h"
@@ -21,7 +22,6 @@ namespace {
 using enum ObjectKind;
 
 constexpr int64_t kHeapOid = 2;
-constexpr int64_t kBtreeOid = 403;
 
 int64_t get_table_oid(std::string_view name) {
   return find_system_table("", name)->oid;
@@ -78,9 +78,11 @@ void add_classes(const CatalogContext& context, SystemRows& rows) {
     rows.add_row({{"oid", relation.entry.oid},
                   {"relname", relation.name.name},
                   {"relnamespace", relation.schema_oid},
+                  // Prisma tells tables from indexes by it. pg_type does not list the types of rows.
+                  {"reltype", kind == kTable || kind == kView ? relation.entry.oid + kEnumArrayOffset : 0},
                   {"relowner", get_owner_oid(kind == kIndex ? relation.table->entry : relation.entry)},
                   {"relacl", format_object_acl(relation.entry, context.catalog.get_users())},
-                  {"relam", kind == kIndex   ? kBtreeOid
+                  {"relam", kind == kIndex ? find_by_name(kIndexMethods, relation.index.method)->oid
                             : kind == kTable ? kHeapOid
                                              : 0},
                   {"relfilenode", kind == kView ? 0 : relation.entry.oid},
@@ -516,13 +518,14 @@ void add_sequence_summary(const CatalogContext& /*context*/, const CatalogRelati
 
 void add_access_methods(const CatalogContext& /*context*/, SystemRows& rows) {
   rows.add_row({{"oid", kHeapOid}, {"amname", "heap"}, {"amtype", 't'}});
-  rows.add_row({{"oid", kBtreeOid}, {"amname", "btree"}, {"amtype", 'i'}});
+  for (const IndexMethod& method : kIndexMethods)
+    rows.add_row({{"oid", method.oid}, {"amname", method.name}, {"amtype", 'i'}});
 }
 
 void add_operator_classes(const CatalogContext& /*context*/, SystemRows& rows) {
   const auto add_class = [&](int64_t oid, std::string_view name, Type type, bool is_default) {
     rows.add_row({{"oid", oid},
-                  {"opcmethod", kBtreeOid},
+                  {"opcmethod", kIndexMethods.front().oid},
                   {"opcname", name},
                   {"opcnamespace", kCatalogSchemaOid},
                   {"opcowner", kAdminOid},
@@ -555,6 +558,7 @@ SystemRowSources list_relation_row_sources() {
           {"pg_opclass", add_operator_classes},
           {"pg_tables", add_relations_of<kTable, add_table_summary>},
           {"pg_statio_all_tables", add_relations_of<kTable, add_table_statistics>},
+          {"pg_stat_all_tables", add_relations_of<kTable, add_table_use>},
           {"pg_stat_user_tables", add_relations_of<kTable, add_table_use>},
           {"pg_stat_user_indexes", add_relations_of<kIndex, add_index_use>},
           {"pg_views", add_relations_of<kView, add_view_summary>},

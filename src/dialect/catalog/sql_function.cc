@@ -62,6 +62,11 @@ void read_option(TokenCursor& cursor, SqlFunction& function) {
     function.search_path = format_identifiers(schemas);
   } else if (cursor.accept_token("RETURN")) {
     function.body = fmt::format("SELECT {}", cursor.get_text(skip_terms_until(cursor, {})));
+  } else if (cursor.accept_sequence({"BEGIN", "ATOMIC"})) {
+    const std::string_view prefix = cursor.accept_token("RETURN") ? "SELECT " : "";
+    const uint32_t begin = cursor.get_index();
+    while (!cursor.accept_sequence({";", "END"})) cursor.read_token();
+    function.body = fmt::format("{}{}", prefix, cursor.get_text({begin, cursor.get_index() - 2}));
   } else if (cursor.accept_token("LANGUAGE")) {
     if (const std::string language = to_lower(cursor.read_name()); language != "sql")
       cursor.throw_unsupported(cursor.get_index() - 1, "the language " + language,

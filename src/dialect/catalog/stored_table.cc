@@ -227,8 +227,10 @@ IndexKey read_index_key(TokenCursor& cursor) {
     key.collation_sql = fmt::format("COLLATE {}", cursor.read_token().text);
     if (cursor.peek_token().text.ends_with("_ops")) key.operator_class = cursor.read_name();
   } else if (range.end > begin + 1 && cursor.get_token(range.end - 1).text.ends_with("_ops") &&
-             (cursor.get_token(range.end - 2).is_identifier() || cursor.get_token(range.end - 2).is(")"))) {
+             (cursor.get_token(range.end - 2).is_identifier() || cursor.get_token(range.end - 2).is(")") ||
+              (range.end > begin + 3 && cursor.get_token(range.end - 3).is_any({"public", "pg_catalog"})))) {
     key.operator_class = fold_identifier(cursor.get_token(--range.end));
+    if (cursor.get_token(range.end - 1).is(".")) range.end -= 2;
   }
   key.expression = normalize_expression(cursor.get_text(range));
   if (const TokenCursor expression(key.expression);
@@ -340,12 +342,15 @@ bool IndexDefinition::reads_column(std::string_view column) const {
 std::string_view get_index_body(std::string_view sql) {
   TokenCursor cursor(sql);
   while (!cursor.peek_token().is("(")) cursor.read_token();
-  return cursor.get_text({cursor.get_index(), cursor.get_token_count()});
+  const uint32_t index = cursor.get_index();
+  const bool has_method = cursor.get_token(index - 2).is("USING") && fold_identifier(cursor.get_token(index - 1)) != "btree";
+  return cursor.get_text({has_method ? index - 2 : index, cursor.get_token_count()});
 }
 
 IndexDefinition parse_index_body(std::string_view body) {
   TokenCursor cursor(body);
   IndexDefinition index;
+  if (cursor.accept_token("USING")) index.method = cursor.read_name();
   cursor.expect_token("(");
   do {
     index.keys.push_back(read_index_key(cursor));

@@ -94,11 +94,12 @@ struct IndexDefinition {
   std::vector<std::string> included_columns;
   std::string predicate;
   bool has_equal_nulls = false;
+  std::string method = "btree";
 
   bool reads_column(std::string_view column) const;
 };
 
-// The part of a CREATE INDEX statement from its key on.
+// The part of a CREATE INDEX statement from its key on, or from a method other than btree.
 std::string_view get_index_body(std::string_view sql);
 IndexDefinition parse_index_body(std::string_view body);
 

@@ -10,6 +10,10 @@ namespace {
 constexpr std::string_view kTablePrivilegeColumns =
     "grantor grantee table_catalog table_schema table_name privilege_type is_grantable with_hierarchy";
 
+constexpr std::string_view kTableUseColumns =
+    "relid:oid schemaname relname seq_scan:int8 idx_scan:int8 n_live_tup:int8 n_dead_tup:int8 "
+    "last_vacuum:timestamptz last_autovacuum:timestamptz last_analyze:timestamptz last_autoanalyze:timestamptz";
+
 constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_am", 2601, "oid:oid amname amhandler:regproc amtype:char"},
     {"pg_amop", 2602,
@@ -108,6 +112,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "pubtruncate:bool pubviaroot:bool"},
     {"pg_publication_namespace", 6237, "oid:oid pnpubid:oid pnnspid:oid"},
     {"pg_publication_rel", 6106, "oid:oid prpubid:oid prrelid:oid prqual prattrs:int2vector"},
+    {"pg_publication_tables", 12068, "pubname schemaname tablename attnames:_name rowfilter"},
     {"pg_range", 3541,
      "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid rngcanonical:regproc "
      "rngsubdiff:regproc"},
@@ -117,6 +122,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "rolname rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool rolcanlogin:bool "
      "rolreplication:bool rolconnlimit:int4 rolpassword rolvaliduntil:timestamptz rolbypassrls:bool "
      "rolconfig:_text oid:oid"},
+    {"pg_rules", 12023, "schemaname tablename rulename definition"},
     {"pg_seclabel", 3596, "objoid:oid classoid:oid objsubid:int4 provider label"},
     {"pg_seclabels", 12099,
      "objoid:oid classoid:oid objsubid:int4 objtype objnamespace:oid objname provider label"},
@@ -133,10 +139,8 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_stat_user_indexes", 12188,
      "relid:oid indexrelid:oid schemaname relname indexrelname idx_scan:int8 idx_tup_read:int8 "
      "idx_tup_fetch:int8"},
-    {"pg_stat_user_tables", 12162,
-     "relid:oid schemaname relname seq_scan:int8 idx_scan:int8 n_live_tup:int8 n_dead_tup:int8 "
-     "last_vacuum:timestamptz last_autovacuum:timestamptz last_analyze:timestamptz "
-     "last_autoanalyze:timestamptz"},
+    {"pg_stat_all_tables", 12141, kTableUseColumns},
+    {"pg_stat_user_tables", 12162, kTableUseColumns},
     {"pg_statio_all_tables", 12170,
      "relid:oid schemaname relname heap_blks_read:int8 heap_blks_hit:int8 idx_blks_read:int8 "
      "idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 tidx_blks_read:int8 tidx_blks_hit:int8"},
@@ -174,6 +178,7 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "usename usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool passwd "
      "valuntil:timestamptz useconfig:_text"},
     {"pg_user_mapping", 1418, "oid:oid umuser:oid umserver:oid umoptions:_text"},
+    {"pg_user_mappings", 12338, "umid:oid srvid:oid srvname umuser:oid usename umoptions:_text"},
     {"pg_views", 12028, "schemaname viewname viewowner definition"},
     {"information_schema.check_constraints", 13260,
      "constraint_catalog constraint_schema constraint_name check_clause"},
@@ -190,6 +195,10 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"information_schema.constraint_column_usage", 13300,
      "table_catalog table_schema table_name column_name constraint_catalog constraint_schema "
      "constraint_name"},
+    {"information_schema.domains", 13324,
+     "domain_catalog domain_schema domain_name data_type character_maximum_length:int4 domain_default udt_name"},
+    {"information_schema.foreign_tables", 13520,
+     "foreign_table_catalog foreign_table_schema foreign_table_name foreign_server_catalog foreign_server_name"},
     {"information_schema.key_column_usage", 13329,
      "constraint_catalog constraint_schema constraint_name table_catalog table_schema table_name "
      "column_name ordinal_position:int4 position_in_unique_constraint:int4"},
@@ -197,6 +206,9 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "constraint_catalog constraint_schema constraint_name unique_constraint_catalog "
      "unique_constraint_schema unique_constraint_name match_option update_rule delete_rule"},
     {"information_schema.role_table_grants", 13421, kTablePrivilegeColumns},
+    {"information_schema.routines", 13377,
+     "specific_catalog specific_schema specific_name routine_catalog routine_schema routine_name routine_type "
+     "data_type routine_body routine_definition external_language is_deterministic security_type"},
     {"information_schema.schemata", 13382,
      "catalog_name schema_name schema_owner default_character_set_catalog default_character_set_schema "
      "default_character_set_name sql_path"},
@@ -212,6 +224,9 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "table_catalog table_schema table_name table_type self_referencing_column_name reference_generation "
      "user_defined_type_catalog user_defined_type_schema user_defined_type_name is_insertable_into "
      "is_typed commit_action"},
+    {"information_schema.triggers", 13440,
+     "trigger_catalog trigger_schema trigger_name event_manipulation event_object_catalog event_object_schema "
+     "event_object_table action_statement action_orientation action_timing"},
     {"information_schema.views", 13483,
      "table_catalog table_schema table_name view_definition check_option is_updatable is_insertable_into "
      "is_trigger_updatable is_trigger_deletable is_trigger_insertable_into"},

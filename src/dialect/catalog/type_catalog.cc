@@ -7,10 +7,13 @@ namespace quorate::sql {
 namespace {
 
 constexpr int32_t kHeaderBytes = 4;  // VARHDRSZ.
-// Each range holds one OID for each built-in type, below kFirstUserOid.
-constexpr int64_t kInputFunctionBase = 5000;
+// Both ranges lie below kFirstUserOid.
+constexpr int64_t kTypeFunctionBase = 5000;
 constexpr int64_t kOperatorClassBase = 10000;
 constexpr int64_t kLocaleCollationBase = int64_t{1} << 29;
+
+// By TypeFunction.
+constexpr auto kTypeFunctionSuffixes = std::to_array<std::string_view>({"in", "out", "recv", "send"});
 
 Type get_scalar_type(Type type) {
   const Type element = get_element_type(type);
@@ -67,8 +70,30 @@ std::string format_catalog_type(const CatalogContext& context, const DeclaredTyp
   return std::ranges::count(types, type.type, &TypeProperties::type) != 0 ? format_type_name(type) : "???";
 }
 
-int64_t get_input_function_oid(Type type) {
-  return kInputFunctionBase + get_type_oid(type);
+int64_t get_type_function_oid(Type type, TypeFunction function) {
+  const auto types = get_type_properties();
+  const int64_t index = is_enum_type(type) ? std::ssize(types) + 1
+                                           : std::ranges::find(types, type, &TypeProperties::type) - types.begin();
+  return kTypeFunctionBase + index * std::ssize(kTypeFunctionSuffixes) + static_cast<int64_t>(function);
+}
+
+const std::vector<CatalogEntry>& get_type_functions() {
+  static const std::vector<CatalogEntry> kFunctions = [] {
+    std::vector<std::string_view> names;
+    std::ranges::transform(get_type_properties(), std::back_inserter(names), &TypeProperties::internal_name);
+    names.insert(names.end(), {"array", "enum"});
+    std::vector<CatalogEntry> functions;
+    for (const std::string_view name : names) {
+      const bool has_underscore = Token{.text = name}.is_any(
+          {"array", "cidr", "date", "enum", "inet", "interval", "json", "jsonb", "jsonpath", "numeric", "record", "time",
+           "timestamp", "timestamptz", "uuid"});
+      for (const std::string_view suffix : kTypeFunctionSuffixes)
+        functions.push_back({.oid = kTypeFunctionBase + std::ssize(functions),
+                             .name = std::string(name).append(has_underscore ? "_" : "").append(suffix)});
+    }
+    return functions;
+  }();
+  return kFunctions;
 }
 
 int64_t get_operator_class_oid(Type type) {

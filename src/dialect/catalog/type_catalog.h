@@ -5,8 +5,6 @@
 
 namespace quorate::sql {
 
-inline constexpr int64_t kArrayInputOid = 750;
-inline constexpr int64_t kEnumInputOid = 3506;
 inline constexpr int64_t kDefaultCollationOid = 100;
 inline constexpr int64_t kCCollationOid = 950;
 
@@ -19,8 +17,15 @@ std::string get_internal_type_name(const Catalog& catalog, Type type);
 // As format_type. Returns "???" for an unknown OID.
 std::string format_catalog_type(const CatalogContext& context, const DeclaredType& type);
 
-// The OID of a type's input function and of its default operator class. They are not PostgreSQL's.
-int64_t get_input_function_oid(Type type);
+// pg_type names these four for each type. Drivers such as Postgrex and ADBC choose a codec by those names.
+enum class TypeFunction : uint8_t { kInput, kOutput, kReceive, kSend };
+
+// All arrays share their functions, and so do all enums. The OIDs are not PostgreSQL's.
+int64_t get_type_function_oid(Type type, TypeFunction function);
+// Each entry has only an OID and a name.
+const std::vector<CatalogEntry>& get_type_functions();
+
+// The OID of a type's default operator class. It is not PostgreSQL's.
 int64_t get_operator_class_oid(Type type);
 // The OID of text_pattern_ops and the like, or else that of the default class of `type`.
 int64_t get_operator_class_oid(Type type, std::string_view name);

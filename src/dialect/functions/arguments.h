@@ -131,6 +131,7 @@ std::span<const ScalarFunction> get_interval_functions();
 std::span<const ScalarFunction> get_json_constructors();
 std::span<const ScalarFunction> get_jsonb_functions();
 std::span<const ScalarFunction> get_json_path_functions();
+std::span<const ScalarFunction> get_trigram_functions();
 std::span<const ScalarFunction> get_utility_functions();
 
 }  // namespace quorate::sql

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/index_methods.h"
 #include "dialect/catalog/object_names.h"
 #include "dialect/catalog/stored_table.h"
 #include "dialect/functions/text.h"
@@ -75,10 +76,14 @@ void Resolver::translate_create_index() {
     rewriter_.replace_token(on_index + 1, "");
   const TableReference table = parser_.parse_table_name();
   const Scope scope{.sources = {get_source(table)}};
+  const IndexMethod* method = &kIndexMethods.front();
   if (cursor_.accept_token("USING")) {
-    // A B-tree serves all that a hash index does.
-    if (const std::string method = cursor_.read_name(); method != "btree" && method != "hash")
-      cursor_.throw_unsupported(cursor_.get_index() - 1, "the index method " + quote_for_message(method));
+    const std::string method_name = cursor_.read_name();
+    method = find_by_name(kIndexMethods, method_name);
+    if (method == nullptr || (cursor_.get_token(1).is("UNIQUE") && method->name != "btree"))
+      cursor_.throw_unsupported(cursor_.get_index() - 1,
+                                fmt::format("{} index with the method {}", method == nullptr ? "an" : "a unique",
+                                            quote_for_message(method_name)));
     rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
   }
   std::vector<Expression> expressions = parse_index_keys();
@@ -106,6 +111,9 @@ void Resolver::translate_create_index() {
   if (cursor_.accept_token("WHERE")) {
     Expression condition = parser_.parse_expression();
     resolve_immutable(condition, [&] { resolve_condition(condition, scope, "WHERE"); });
+    if (!method->has_entries) rewriter_.wrap_range(condition.range, "0 AND (", ")");
+  } else if (!method->has_entries) {
+    rewriter_.wrap_range({on_index, cursor_.get_index()}, "", " WHERE 0");
   }
   cursor_.expect_end();
   if (name.name_range.is_empty()) {
@@ -130,7 +138,7 @@ std::vector<Expression> Resolver::parse_index_keys() {
     keys.push_back(parser_.parse_expression());
     // Every operator class of a B-tree gives the same equality, and texts have only the order of their bytes.
     const uint32_t class_begin = cursor_.get_index();
-    cursor_.accept_sequence({"pg_catalog", "."});
+    if (!cursor_.accept_sequence({"pg_catalog", "."})) cursor_.accept_sequence({"public", "."});
     if (cursor_.peek_token().is_identifier() && fold_identifier(cursor_.peek_token()).ends_with("_ops"))
       cursor_.read_token();
     rewriter_.erase_range(cursor_.get_range_from(class_begin));
@@ -189,8 +197,10 @@ void Resolver::translate_create_view() {
   std::vector<std::string> names;
   if (cursor_.peek_token().is("(")) names = cursor_.read_name_list();
   const TokenRange list_range = cursor_.get_range_from(list_begin);
+  if (cursor_.peek_token().is("WITH")) cursor_.throw_unsupported(cursor_.get_index(), "an option of a view");
   cursor_.expect_token("AS");
   Query query = parser_.parse_query();
+  if (cursor_.peek_token().is("WITH")) cursor_.throw_unsupported(cursor_.get_index(), "WITH CHECK OPTION");
   cursor_.expect_end();
   ViewSummary summary;
   summary.expansion =

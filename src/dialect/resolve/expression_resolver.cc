@@ -251,6 +251,11 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
       qualifier.empty() && word.is_any({"USER", "CURRENT_ROLE", "CURRENT_CATALOG"}))
     restart_translation(cursor_, {{expression.range, fmt::format(R"("{}"())", to_lower(word.text))}});
   if (resolve_update_marker(expression, scope)) return;
+  // As in PostgreSQL, a column hides a parameter of its name.
+  if (const ProcedureDetails* procedure = context_.procedure;
+      procedure != nullptr && find_by_name(procedure->parameters, name) != nullptr &&
+      (qualifier.empty() || (qualifier == procedure->name && scope.find_source(qualifier) == nullptr)))
+    restart_translation(cursor_, {{expression.range, " :" + name}});
   const Source* source = qualifier.empty() ? nullptr : scope.find_source(qualifier);
   if (!qualifier.empty() && source == nullptr) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedTable,

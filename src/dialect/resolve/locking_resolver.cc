@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/syntax/table_lock.h"
 
 namespace quorate::sql {
 namespace {
@@ -109,6 +110,23 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
 bool Resolver::QueryResult::skips_locked_rows() const {
   return !locked_tables.empty() &&
          std::ranges::max(locked_tables, {}, &LockedTable::wait).wait == LockWait::kSkip;
+}
+
+// The translation is a query that returns no row.
+void Resolver::translate_table_lock() {
+  const LockStatement lock = read_lock_statement(cursor_);
+  std::string arguments = std::to_string(fmt::underlying(lock.wait));
+  for (const TokenRange range : lock.name_ranges) {
+    cursor_.set_index(range.begin);
+    const Table& table = get_table(parser_.parse_table_name());
+    const int64_t oid = context_.schema.find_table_oid(table.name);
+    if (oid == 0) cursor_.throw_unsupported(range.begin, "LOCK TABLE of a view", "Lock its tables.");
+    context_.accesses.push_back({table.name, kUpdate});
+    arguments += fmt::format(", {}, {}, {}, {}", quote_literal(to_lower(table.name)), oid,
+                             fmt::underlying(lock.mode.value()), kTableLockKey);
+  }
+  rewriter_.overwrite_range({0, cursor_.get_token_count()},
+                            fmt::format("SELECT 1 WHERE NOT quorate_lock_row({})", arguments));
 }
 
 // The columns of `result` must have their sql_name in the translation.

@@ -306,6 +306,7 @@ class Resolver {
   // locking_resolver.cc
   void pass_locking_clauses_down(Query& query);
   std::vector<LockedTable> list_locked_tables(Query& query, const Scope& scope);
+  void translate_table_lock();
   void apply_row_locks(const Query& query, const QueryResult& result);
 
   // set_operand_resolver.cc

@@ -7,6 +7,7 @@
 #include "dialect/catalog/stored_table.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
+#include "dialect/lower/view_writes.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/write_accesses.h"
 #include "dialect/syntax/statement_parsers.h"
@@ -197,6 +198,10 @@ void add_null_key_marker(const TokenCursor& cursor, Rewriter& rewriter, const Wr
 }  // namespace
 
 ResolvedColumns Resolver::translate_data_statement() {
+  if (cursor_.peek_token().is("LOCK")) {
+    translate_table_lock();
+    return {};
+  }
   const bool is_explain = cursor_.accept_token("EXPLAIN");
   cursor_.accept_sequence({"QUERY", "PLAN"});
   ResolvedColumns columns = resolve_data_statement({});
@@ -227,6 +232,9 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   if (!write.merge_clauses.empty() || (write.is_delete && !write.block.tables.empty())) {
     Scope scope{.parent = &statement_scope, .sources = {target}};
     resolve_joined_tables(write, scope);
+    // A view has no key by which to find the joined rows.
+    if (write.is_delete && !table.view_sql.empty() && !is_stored_)
+      lower_view_write(write, table, context_.schema, cursor_);
     write.is_delete ? lower_delete_using(write, target, cursor_)
                     : lower_merge(write, scope.sources.back(), target, cursor_);
   }
@@ -260,6 +268,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   resolve_assignments(write.assignments, table, scope);
   if (!is_stored_) changing_tables_.push_back(write.target.name);
   ResolvedColumns columns = resolve_returning(write, scope);
+  if (!table.view_sql.empty() && !is_stored_) lower_view_write(write, table, context_.schema, cursor_);
   skip_changed_rows(write, target);
   return columns;
 }

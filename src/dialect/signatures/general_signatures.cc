@@ -99,6 +99,8 @@ std::vector<Signature> list_general_signatures() {
       {"digest", {kBytea, kText}, kBytea, kPrefixedName},
       {"hmac", {kText, kText, kText}, kBytea, kPrefixedName},
       {"hmac", {kBytea, kBytea, kText}, kBytea, kPrefixedName},
+      {"similarity", {kText, kText}, kFloat4, "quorate_trigram_similarity"},
+      {"pg_sleep", {kFloat8}, kText},
       {"pg_input_is_valid", {kText, kText}, kBoolean, kPrefixedName},
 
       {"current_user session_user user current_role", {}, kText, "current_user()"},

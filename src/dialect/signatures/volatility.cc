@@ -13,7 +13,7 @@ Volatility get_function_volatility(std::string_view name) {
   return token.is_any({"random", "quorate_random", "randomblob", "gen_random_uuid", "uuid_generate_v4",
                        "uuidv4", "uuidv7", "quorate_uuidv7", "clock_timestamp", "quorate_clock_time",
                        "quorate_random_between", "gen_random_bytes", "quorate_gen_random_bytes", "nextval",
-                       "quorate_nextval", "currval", "lastval", "fail"})
+                       "quorate_nextval", "currval", "lastval", "fail", "pg_sleep"})
              ? Volatility::kValue
              : Volatility::kNone;
 }

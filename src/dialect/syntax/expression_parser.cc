@@ -6,6 +6,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/locale_collations.h"
 #include "dialect/functions/text.h"
+#include "dialect/syntax/keyword_names.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
@@ -26,12 +27,6 @@ bool is_reserved_word(const Token& token) {
 }
 
 namespace {
-
-// These words are keywords only in the first tokens of a statement.
-bool is_keyword_name(const TokenCursor& cursor, uint32_t index) {
-  return cursor.get_token(index).is_any({"COMMIT", "INDEX", "TRANSACTION"}) && index > 0 &&
-         (index > 2 || !cursor.get_token(index - 1).is_any({"CREATE", "UNIQUE", "DROP", "ALTER"}));
-}
 
 bool is_literal(const Token& token) {
   return token.kind == TokenKind::kNumber || token.kind == TokenKind::kString ||
@@ -66,7 +61,7 @@ void Parser::allow_keyword_names() {
   allows_keyword_names_ = true;
   for (uint32_t index = 0; index < cursor_.get_token_count(); ++index) {
     if (is_keyword_name(cursor_, index))
-      rewriter_.replace_token(index, quote_identifier(cursor_.get_token(index).text));
+      rewriter_.replace_token(index, quote_identifier(to_lower(cursor_.get_token(index).text)));
   }
 }
 
@@ -189,7 +184,7 @@ bool Parser::parse_keyword_expression(Expression& expression) {
     parse_case(expression);
   } else if (cursor_.accept_token("DEFAULT")) {
     expression.kind = ExpressionKind::kDefault;
-  } else if (cursor_.accept_token("EXISTS")) {
+  } else if (!is_at_name() && cursor_.accept_token("EXISTS")) {
     expression.kind = ExpressionKind::kExists;
     expression.query = parse_subquery();
   } else if (cursor_.accept_sequence({"CAST", "("})) {

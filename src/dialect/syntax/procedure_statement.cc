@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/source_text.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/statement_parsers.h"
@@ -63,6 +64,18 @@ void check_body_statement(std::string_view text, const ProcedureDetails& procedu
   }
 }
 
+// Replaces each $n of `procedure` in the statement `text` with its :name.
+std::string name_numbered_parameters(std::string_view text, const ProcedureDetails& procedure) {
+  const TokenCursor cursor(text);
+  std::vector<TextEdit> edits;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).kind != TokenKind::kParameter) continue;
+    if (const uint32_t number = get_parameter_number(cursor, index); number <= procedure.parameters.size())
+      edits.push_back({{index, index + 1}, " :" + procedure.parameters[number - 1].name});
+  }
+  return edits.empty() ? std::string(text) : apply_text_edits(cursor, edits);
+}
+
 void read_body(TokenCursor& cursor, ProcedureDetails& procedure) {
   cursor.accept_sequence({"LANGUAGE", "SQL"});
   cursor.expect_token("AS");
@@ -71,8 +84,8 @@ void read_body(TokenCursor& cursor, ProcedureDetails& procedure) {
   cursor.accept_sequence({"LANGUAGE", "SQL"});
   try {
     for (const std::string_view text : split_statements(body)) {
-      check_body_statement(text, procedure);
-      procedure.statements.emplace_back(text);
+      procedure.statements.push_back(name_numbered_parameters(text, procedure));
+      check_body_statement(procedure.statements.back(), procedure);
     }
   } catch (const SqlException& exception) {
     cursor.throw_error(body_index, exception.get_error());

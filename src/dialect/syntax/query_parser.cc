@@ -8,8 +8,9 @@ namespace {
 
 constexpr size_t kMaxSetOperandCount = 500;  // SQLite's limit.
 
-bool begins_query(const Token& token) {
-  return token.is_any({"SELECT", "VALUES", "WITH", "TABLE"});
+bool begins_query(const TokenCursor& cursor, uint32_t distance) {
+  const Token& token = cursor.peek_token(distance);
+  return token.is_any({"SELECT", "WITH", "TABLE"}) || (token.is("VALUES") && cursor.peek_token(distance + 1).is("("));
 }
 
 bool is_set_operator(const Token& token) {
@@ -34,7 +35,7 @@ void group_intersections(const std::vector<QueryBlock>& blocks, Rewriter& rewrit
 // Returns the distance of the token after the query in parentheses at `distance`, or 0 if there is none.
 uint32_t Parser::skip_parenthesized_query(uint32_t distance, size_t nesting) const {
   if (nesting > limits::kMaxSyntaxNesting || !cursor_.peek_token(distance++).is("(")) return 0;
-  if (!begins_query(cursor_.peek_token(distance))) {
+  if (!begins_query(cursor_, distance)) {
     distance = skip_parenthesized_query(distance, nesting + 1);
     if (distance == 0 ||
         !(cursor_.peek_token(distance).is(")") || continues_query(cursor_.peek_token(distance))))
@@ -51,7 +52,7 @@ uint32_t Parser::skip_parenthesized_query(uint32_t distance, size_t nesting) con
 
 // False for a query that is in parentheses as a whole.
 bool Parser::is_at_query(uint32_t distance) const {
-  if (begins_query(cursor_.peek_token(distance))) return true;
+  if (begins_query(cursor_, distance)) return true;
   const uint32_t end_distance = skip_parenthesized_query(distance);
   return end_distance != 0 && continues_query(cursor_.peek_token(end_distance));
 }
@@ -59,7 +60,7 @@ bool Parser::is_at_query(uint32_t distance) const {
 // A subquery may have several pairs of parentheses.
 bool Parser::is_at_subquery() const {
   return cursor_.peek_token().is("(") &&
-         (begins_query(cursor_.peek_token(1)) || skip_parenthesized_query(0) != 0);
+         (begins_query(cursor_, 1) || skip_parenthesized_query(0) != 0);
 }
 
 std::variant<Query, Write> Parser::parse_data_statement() {
@@ -262,7 +263,7 @@ std::optional<std::string> Parser::parse_alias() {
     cursor_.throw_unsupported(cursor_.get_index(), "a string with a prefix or in several parts");
   const bool starts_clause = is_at_join() ||
                              token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR", "TABLESAMPLE"}) ||
-                             (token.is("WITH") && cursor_.peek_token(1).is_any({"NO", "DATA"})) ||
+                             (token.is("WITH") && cursor_.peek_token(1).is_any({"NO", "DATA", "CHECK", "LOCAL", "CASCADED"})) ||
                              (token.is("WINDOW") && cursor_.peek_token(2).is("AS"));
   if (token.kind == TokenKind::kString || (is_at_name() && !starts_clause)) return cursor_.read_name();
   return std::nullopt;

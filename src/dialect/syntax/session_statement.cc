@@ -7,6 +7,7 @@
 
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/statement_parsers.h"
+#include "dialect/syntax/table_lock.h"
 #include "dialect/types/time_zone.h"
 
 namespace quorate::sql {
@@ -101,6 +102,8 @@ bool parse_transaction_control(TokenCursor& cursor, ParsedStatement& statement) 
 std::string read_setting_name(TokenCursor& cursor) {
   if (cursor.accept_sequence({"TIME", "ZONE"})) return "timezone";
   if (cursor.accept_sequence({"TRANSACTION", "ISOLATION", "LEVEL"})) return "transaction_isolation";
+  if (cursor.accept_sequence({"SESSION", "AUTHORIZATION"})) return "session_authorization";
+  if (cursor.peek_token(1).kind == TokenKind::kString && cursor.accept_token("SCHEMA")) return "search_path";
   if (cursor.accept_token("NAMES")) return "client_encoding";
   std::string name = cursor.read_folded_name();
   while (cursor.accept_token(".")) name += "." + cursor.read_folded_name();
@@ -138,11 +141,12 @@ bool parse_set(TokenCursor& cursor, ParsedStatement& statement) {
                       read_transaction_modes(cursor));
   }
   SettingDetails setting{.is_local = cursor.peek_token().is("LOCAL")};
-  cursor.accept_any({"LOCAL", "SESSION"});
+  if (!cursor.peek_token(1).is("AUTHORIZATION")) cursor.accept_any({"LOCAL", "SESSION"});
   if (cursor.accept_token("TRANSACTION")) {
     return set_result(statement, StatementKind::kSetTransaction, "SET", read_transaction_modes(cursor));
   }
-  const bool has_keyword_syntax = cursor.peek_token().is_any({"TIME", "NAMES"});
+  const bool has_keyword_syntax = cursor.peek_token().is_any({"TIME", "NAMES", "ROLE", "SCHEMA", "SESSION"}) &&
+      !cursor.peek_token(1).is_any({"=", "TO", "."});
   setting.name = read_setting_name(cursor);
   if (!has_keyword_syntax && !cursor.accept_any({"=", "TO"})) cursor.throw_syntax_error();
   if (has_keyword_syntax && setting.name == "timezone" && cursor.accept_token("INTERVAL")) {
@@ -187,20 +191,16 @@ bool parse_name_or_all(TokenCursor& cursor, ParsedStatement& statement, Statemen
   return set_result(statement, kind, std::move(verb), NameDetails{cursor.read_folded_name()});
 }
 
-// Its NameDetails hold a query of each table.
-bool parse_table_lock(TokenCursor& cursor, ParsedStatement& statement) {
-  cursor.accept_token("TABLE");
+// In ACCESS SHARE mode, its NameDetails hold a query of each table. In any other mode it is a locking query.
+bool parse_lock_statement(TokenCursor& cursor, ParsedStatement& statement) {
+  const LockStatement lock = read_lock_statement(cursor);
+  if (lock.mode) {
+    statement.locking = Locking::kRows;
+    return set_result(statement, StatementKind::kRead, std::string(kLockTableVerb));
+  }
   std::string queries;
-  do {
-    const uint32_t begin = cursor.get_index();
-    read_object_name(cursor);
-    queries += fmt::format("SELECT 1 FROM {};", cursor.get_text({begin, cursor.get_index()}));
-  } while (cursor.accept_token(","));
-  if (!cursor.accept_sequence({"IN", "ACCESS", "SHARE", "MODE"}))
-    cursor.throw_unsupported(0, "LOCK TABLE in a mode other than ACCESS SHARE",
-                             "Transactions are serializable. To make them wait, use an advisory lock.");
-  cursor.accept_token("NOWAIT");
-  return set_result(statement, StatementKind::kLockTable, "LOCK TABLE", NameDetails{std::move(queries)});
+  for (const TokenRange range : lock.name_ranges) queries += fmt::format("SELECT 1 FROM {};", cursor.get_text(range));
+  return set_result(statement, StatementKind::kLockTable, std::string(kLockTableVerb), NameDetails{std::move(queries)});
 }
 
 bool parse_cleanup(TokenCursor& cursor, ParsedStatement& statement) {
@@ -231,7 +231,7 @@ bool parse_session_statement(TokenCursor& cursor, ParsedStatement& statement) {
   }
   cursor.set_index(0);
   if (cursor.accept_token("SET")) return parse_set(cursor, statement);
-  if (cursor.accept_token("LOCK")) return parse_table_lock(cursor, statement);
+  if (cursor.peek_token().is("LOCK")) return parse_lock_statement(cursor, statement);
   if (cursor.accept_token("RESET")) {
     return set_result(statement, StatementKind::kReset, "RESET", SettingDetails{read_setting_name(cursor)});
   }

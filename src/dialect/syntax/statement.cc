@@ -14,14 +14,16 @@
 namespace quorate::sql {
 namespace {
 
-// Finds the semicolon that ends a statement. A trigger's body holds semicolons, and ends in "; END".
+// Finds the semicolon that ends a statement. The body of a trigger or of BEGIN ATOMIC holds semicolons, and ends in "; END".
 class TerminatorDetector {
  public:
   // Call with each token of one statement, in order.
   bool is_terminator(const Token& token) {
     if (token.kind == TokenKind::kEnd || (token.is(";") && !is_in_body_)) return true;
     if (token.is("TRIGGER") && previous_.is_any({"CREATE", "TEMP", "TEMPORARY"})) is_trigger_ = true;
-    if (is_trigger_ && token.is("BEGIN")) is_in_body_ = true;
+    if (token.is("FUNCTION") && previous_.is_any({"CREATE", "REPLACE"})) is_function_ = true;
+    if ((is_trigger_ && token.is("BEGIN")) || (is_function_ && token.is("ATOMIC") && previous_.is("BEGIN")))
+      is_in_body_ = true;
     if (is_in_body_ && token.is("END") && previous_.is(";")) is_in_body_ = false;
     previous_ = token;
     return false;
@@ -30,6 +32,7 @@ class TerminatorDetector {
  private:
   Token previous_;
   bool is_trigger_ = false;
+  bool is_function_ = false;
   bool is_in_body_ = false;
 };
 
@@ -73,7 +76,7 @@ bool may_read_settings(const TokenCursor& cursor) {
 
 bool is_storage_parameter(const Token& name) {
   return name.is_any(
-             {"fillfactor", "deduplicate_items", "parallel_workers", "toast", "toast_tuple_target"}) ||
+             {"fillfactor", "deduplicate_items", "parallel_workers", "toast", "toast_tuple_target", "fastupdate", "gin_pending_list_limit", "pages_per_range", "autosummarize", "buffering", "oids"}) ||
          to_lower(name.text).starts_with("autovacuum_");
 }
 
@@ -428,9 +431,12 @@ std::string read_object_name(TokenCursor& cursor) {
 
 TokenRange skip_storage_parameters(TokenCursor& cursor) {
   const uint32_t begin = cursor.get_index();
-  if (!cursor.accept_sequence({"WITH", "("})) return {begin, begin};
+  if (cursor.accept_sequence({"WITHOUT", "OIDS"}) || !cursor.accept_sequence({"WITH", "("}))
+    return cursor.get_range_from(begin);
   do {
     if (!is_storage_parameter(cursor.peek_token())) cursor.throw_syntax_error();
+    if (cursor.peek_token().is("oids") && !cursor.peek_token(2).is_any({"false", "'false'", "off"}))
+      cursor.throw_unsupported(cursor.get_index(), "a table WITH OIDS");
     while (!cursor.peek_token().is_any({",", ")"})) cursor.read_token();
   } while (cursor.accept_token(","));
   cursor.expect_token(")");

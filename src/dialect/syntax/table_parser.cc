@@ -68,6 +68,13 @@ void Parser::parse_table_element(TableDefinition& table) {
 void Parser::parse_column_definition(TableDefinition& table) {
   ColumnDefinition column{.name = cursor_.read_name()};
   const uint32_t type_begin = cursor_.get_index();
+  // These modifiers round no field, and change no input.
+  if (cursor_.accept_sequence({"INTERVAL", "(", "6", ")"}) ||
+      cursor_.accept_sequence({"INTERVAL", "SECOND"}) ||
+      cursor_.accept_sequence({"INTERVAL", "DAY", "TO", "SECOND"})) {
+    cursor_.accept_sequence({"(", "6", ")"});
+    restart_translation(cursor_, {{cursor_.get_range_from(type_begin), "INTERVAL"}});
+  }
   while (is_at_name() && !cursor_.peek_token().is("GENERATED")) cursor_.read_token();
   if (cursor_.accept_token(".")) cursor_.read_name();
   cursor_.skip_type_suffixes();

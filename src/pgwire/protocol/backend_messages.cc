@@ -6,6 +6,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/types/types.h"
 #include "dialect/types/wire_format.h"
+#include "pgwire/protocol/constraint_message.h"
 #include "pgwire/protocol/message_writer.h"
 
 namespace quorate::pgwire {
@@ -67,7 +68,7 @@ void append_error(std::string& output, const Error& error, Severity severity) {
   const std::string_view severity_name = kSeverityNames[static_cast<size_t>(severity)];
   message.add_byte('S').add_string(severity_name).add_byte('V').add_string(severity_name);
   message.add_byte('C').add_string(error.sqlstate);
-  message.add_byte('M').add_string(sql::replace_invalid_utf8(error.message));
+  message.add_byte('M').add_string(sql::replace_invalid_utf8(format_client_message(error)));
   add_field('D', error.detail);
   add_field('H', error.hint);
   if (error.position != 0) add_field('P', std::to_string(error.position));

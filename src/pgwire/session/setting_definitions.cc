@@ -212,6 +212,20 @@ Text apply_zero(SettingValues& /*values*/, std::string_view text) {
   return text == "0" ? Text(text) : std::nullopt;
 }
 
+// A session cannot take another user's privileges.
+Text apply_session_user(SettingValues& values, std::string_view text) {
+  return values.texts->at("session_authorization") == text ? Text(text) : std::nullopt;
+}
+
+Text apply_role(SettingValues& values, std::string_view text) {
+  return is_any_of(text, {"none"}) ? Text("none") : apply_session_user(values, text);
+}
+
+// The value replica would turn foreign keys and triggers off.
+Text apply_replication_role(SettingValues& /*values*/, std::string_view text) {
+  return is_any_of(text, {"origin", "local"}) ? Text(to_lower(text)) : std::nullopt;
+}
+
 // For a setting that drivers send and that has no effect here.
 Text apply_any_text(SettingValues& /*values*/, std::string_view text) {
   return std::string(text);
@@ -238,38 +252,61 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"default_tablespace", "", apply_empty_text, "the empty text"},
       {"default_transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"default_transaction_read_only", "off", apply_default_read_only, kBooleans, kReported},
+      {"effective_cache_size", "4GB", apply_any_text},
+      {"enable_bitmapscan", "on", apply_any_text},
+      {"enable_hashagg", "on", apply_any_text},
+      {"enable_hashjoin", "on", apply_any_text},
+      {"enable_indexonlyscan", "on", apply_any_text},
+      {"enable_indexscan", "on", apply_any_text},
+      {"enable_mergejoin", "on", apply_any_text},
+      {"enable_nestloop", "on", apply_any_text},
+      {"enable_seqscan", "on", apply_any_text},
+      {"enable_sort", "on", apply_any_text},
       {"extra_float_digits", "1", apply_extra_float_digits, "1, 2 or 3"},
+      {"from_collapse_limit", "8", apply_any_text},
       {"idle_in_transaction_session_timeout",
        fmt::format("{}s", limits::kDefaultIdleInTransactionTimeout.count()), apply_idle_timeout, kDurations},
+      {"idle_session_timeout", "0", apply_zero, "0"},
       {"in_hot_standby", "off", nullptr, "", kReported},
       {"integer_datetimes", "on", nullptr, "", kReported},
       {"IntervalStyle", "postgres", apply_interval_style, "postgres or iso_8601", kReported},
       {"is_superuser", "off", nullptr, "", kReported},
       {"jit", "off", apply_any_text},
+      {"join_collapse_limit", "8", apply_any_text},
       {"lock_timeout", "0", apply_lock_timeout, kDurations},
+      {"maintenance_work_mem", "64MB", apply_any_text},
       {"max_identifier_length", "63"},
       {"max_index_keys", "32"},
+      {"max_parallel_maintenance_workers", "0", apply_any_text},
+      {"max_parallel_workers_per_gather", "0", apply_any_text},
       {"password_encryption", "scram-sha-256"},
+      {"plan_cache_mode", "auto", apply_any_text},
       {"quorate.min_commit_index", "0", apply_min_commit_index, "an integer of 0 or more"},
       {"quorate.priority", "normal", apply_priority, kPriorities},
       {"quorate.read_consistency", "linearizable", apply_read_consistency, "linearizable or session"},
       {"quorate.request_id", "", apply_request_id, "text of 1 byte or more"},
       {"quorate.stepped_change_threshold", "4MiB", apply_change_threshold, "a size such as 4MiB, or off"},
+      {"random_page_cost", "4", apply_any_text},
+      {"role", "none", apply_role, "none or the session's own user"},
       {"row_security", "on", apply_any_text},
       {"search_path", R"("$user", public)", apply_search_path, "a list of schemas"},
       {"server_encoding", "UTF8", nullptr, "", kReported},
       {"server_version", "15.0", nullptr, "", kReported},
       {"server_version_num", "150000"},
-      {"session_authorization", "", nullptr, "", kReported},
+      {"session_authorization", "", apply_session_user, "the session's own user", kReported},
+      {"session_replication_role", "origin", apply_replication_role,
+       "origin or local, since foreign keys and triggers cannot be turned off"},
       {"standard_conforming_strings", "on", apply_standard_strings, "on", kReported},
       {"statement_timeout", "0", apply_statement_timeout, kDurations},
       {"synchronize_seqscans", "off", apply_any_text},
+      {"synchronous_commit", "on", apply_any_text},
       {"tcp_user_timeout", "0", apply_tcp_user_timeout, kDurations},
       {"TimeZone", "UTC", apply_time_zone, "a name such as UTC or America/New_York, or hours east of UTC",
        kReported},
       {"transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"transaction_read_only", "off", apply_read_only, kBooleans},
       {"transaction_timeout", "0", apply_zero, "0"},
+      {"work_mem", "4MB", apply_any_text},
       {"xmloption", "content", apply_any_text},
   };
   return kDefinitions;

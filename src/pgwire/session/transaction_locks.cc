@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
+#include "dialect/syntax/table_lock.h"
 #include "pgwire/session/transaction.h"
 #include "sql/locks/lock_answers.h"
 
@@ -30,6 +31,10 @@ bool ends_lock_run(const Error& error) {
          error.sqlstate == sqlstate::kProgramLimitExceeded;
 }
 
+[[noreturn]] void throw_lock_outside_block() {
+  throw SqlException(sqlstate::kNoActiveSqlTransaction, "LOCK TABLE can only be used in transaction blocks");
+}
+
 }  // namespace
 
 // Call before `statement` joins the deferred ones.
@@ -41,13 +46,16 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
   const bool is_read_only_role = context_.account.user.role == sql::Role::kReadOnly;
   const bool is_read = parsed.kind == StatementKind::kRead || parsed.kind == StatementKind::kCopyTo;
   if (parsed.locking == sql::Locking::kRows && is_read) {
+    if (parsed.verb == sql::kLockTableVerb && state_.status != TransactionStatus::kInBlock &&
+        !context_.is_in_compound_query)
+      throw_lock_outside_block();
     if (context_.settings.get_values().is_read_only()) {
       throw SqlException(sqlstate::kReadOnlySqlTransaction,
-                         "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction");
+                         "cannot execute SELECT FOR UPDATE, FOR SHARE or LOCK TABLE in a read-only transaction");
     }
     if (is_read_only_role) {
       throw SqlException(sqlstate::kInsufficientPrivilege,
-                         "permission denied: FOR UPDATE and FOR SHARE need the role read_write");
+                         "permission denied: FOR UPDATE, FOR SHARE and LOCK TABLE need the role read_write");
     }
   }
   const bool is_writable_block =
@@ -166,9 +174,7 @@ void Transaction::record_contention(std::optional<uint64_t> statement_hash, std:
 }
 
 Task<> Transaction::check_locked_tables(const sql::ParsedStatement& parsed) {
-  if (!is_open() && !context_.is_in_compound_query)
-    throw SqlException(sqlstate::kNoActiveSqlTransaction,
-                       "LOCK TABLE can only be used in transaction blocks");
+  if (!is_open() && !context_.is_in_compound_query) throw_lock_outside_block();
   for (const std::string_view text : sql::split_statements(std::get<sql::NameDetails>(parsed.details).name)) {
     const PreparedStatement query{.text = std::string(text)};
     try {

@@ -14,7 +14,7 @@ constexpr int kMaxNestingDepth = 32;
   throw SqlException(Error{
       .sqlstate = sqlstate::kFeatureNotSupported,
       .message = fmt::format(R"(PL/pgSQL is not supported at or near "{:.40}")", cursor.peek_token().text),
-      .hint = "DO takes only schema changes, writes, IF, and EXCEPTION WHEN duplicate_object THEN NULL or "
+      .hint = "DO takes only schema changes, writes, IF, PERFORM, RAISE, and EXCEPTION WHEN duplicate_object THEN NULL or "
               "the like."});
 }
 
@@ -69,9 +69,42 @@ class BlockRunner {
       do {
         codes.insert(read_condition_code(cursor_));
       } while (cursor_.accept_token("OR"));
-      if (!cursor_.accept_sequence({"THEN", "NULL", ";"})) refuse_construct(cursor_);
+      cursor_.expect_token("THEN");
+      if (!cursor_.accept_token("NULL") && !accept_notice()) refuse_construct(cursor_);
+      cursor_.expect_token(";");
     }
     return codes;
+  }
+
+  bool accept_notice() {
+    if (!cursor_.peek_token().is("RAISE") ||
+        !cursor_.peek_token(1).is_any({"DEBUG", "LOG", "INFO", "NOTICE", "WARNING"}))
+      return false;
+    skip_terms_until(cursor_, {";"});
+    return true;
+  }
+
+  // Starts behind RAISE. Returns a query that fails with the message.
+  std::string read_exception() {
+    cursor_.accept_token("EXCEPTION");
+    if (cursor_.peek_token().kind != TokenKind::kString) refuse_construct(cursor_);
+    const std::string pattern = cursor_.read_string();
+    std::string format;
+    std::string arguments;
+    for (size_t offset = 0; offset < pattern.size(); ++offset) {
+      format += pattern[offset];
+      if (pattern[offset] != '%') continue;
+      if (pattern[offset + 1] == '%') {
+        format += pattern[++offset];
+        continue;
+      }
+      cursor_.expect_token(",");
+      format += 's';
+      arguments += fmt::format(", CASE WHEN ({0}) IS NULL THEN '<NULL>' ELSE concat({0}) END",
+                               cursor_.get_text(skip_terms_until(cursor_, {",", ";", "USING"})));
+    }
+    if (!cursor_.peek_token().is(";")) refuse_construct(cursor_);
+    return fmt::format("SELECT fail(format({}{}))", quote_literal(format), arguments);
   }
 
   void read_statements(bool runs, int depth) {
@@ -82,6 +115,16 @@ class BlockRunner {
                                               "INSERT", "UPDATE", "DELETE"})) {
         const std::string text(cursor_.get_text(skip_terms_until(cursor_, {";"})));
         if (runs) run_statement(text);
+      } else if (cursor_.accept_token("PERFORM")) {
+        // The search path has not been applied to the tables of such a query.
+        const std::string_view items = cursor_.get_text(skip_terms_until(cursor_, {";", "FROM"}));
+        if (!cursor_.peek_token().is(";")) refuse_construct(cursor_);
+        if (runs) run_statement(fmt::format("SELECT {}", items));
+      } else if (accept_notice()) {
+        // Nothing is sent to the client.
+      } else if (cursor_.accept_token("RAISE")) {
+        const std::string query = read_exception();
+        if (runs) run_statement(query);
       } else if (!cursor_.accept_token("NULL")) {
         refuse_construct(cursor_);
       }
@@ -113,7 +156,7 @@ class BlockRunner {
     if (parsed.request_id || parsed.parameter_count != 0 || (user != nullptr && user->password))
       throw SqlException(sqlstate::kFeatureNotSupported,
                          "a request ID, a parameter or a password in DO is not supported");
-    if (parsed.kind == StatementKind::kWrite) return void(plan.compile(context_).run({}, nullptr));
+    if (parsed.kind == StatementKind::kWrite || parsed.kind == StatementKind::kRead) return void(plan.compile(context_).run({}, nullptr));
     change_schema(context_, plan, {});
     context_.schema.clear();
     context_.rows.clear_layouts();

@@ -212,8 +212,13 @@ bool accept_tuning_action(TokenCursor& cursor) {
   const Token& second = cursor.peek_token(1);
   const bool is_tuning = (first.is_any({"SET", "RESET"}) && second.is("(")) ||
                          (first.is("SET") && second.is("WITHOUT")) || first.is_any({"CLUSTER", "REPLICA"});
+  // These restore a state that no table here can leave.
+  const bool restores_default = cursor.accept_sequence({"DISABLE", "ROW", "LEVEL", "SECURITY"}) ||
+                                cursor.accept_sequence({"NO", "FORCE", "ROW", "LEVEL", "SECURITY"}) ||
+                                cursor.accept_sequence({"ENABLE", "TRIGGER", "ALL"}) ||
+                                cursor.accept_sequence({"ENABLE", "TRIGGER", "USER"});
   if (is_tuning) skip_terms_until(cursor, {","});
-  return is_tuning;
+  return is_tuning || restores_default;
 }
 
 void run_table_action(TransactionContext& context, const CatalogEntry& table, TokenCursor& cursor,
