@@ -75,7 +75,7 @@ def test_finds_the_bugs_of_release_2843095(postgres_database, subject, monkeypat
     cases = (make_case(SEED, index, [subject]) for index in range(2 * CASE_COUNT))
     with start_oracle(postgres_database, Path(os.environ["QUORATE_PREVIOUS_BINARY"])) as oracle:
         verdicts = (oracle.judge_case(case) for case in cases if not re.search(r"\bf\b|REAL", str(case)))
-        causes = ("value", "row count", "command tag", "23503 ")
+        causes = ("value", "row count", "command tag", "23503 FOREIGN KEY constraint failed")
         assert any(verdict.cause in causes for verdict in verdicts)
 
 

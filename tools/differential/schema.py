@@ -96,7 +96,8 @@ def list_schema_statements(is_postgres: bool) -> list[str]:
     procedures = [f"CREATE PROCEDURE store_{column.name}(number INTEGER, argument {column.declaration}) AS $$"
                   f"INSERT INTO received (id, {column.name}) VALUES (:number, :argument)$$"
                   for column in VALUE_COLUMNS if not is_postgres]
-    return ["CREATE EXTENSION IF NOT EXISTS pg_trgm", *tables, *indexes, _VIEW, *procedures, *map(make_insert, TABLES)]
+    extensions = ["CREATE EXTENSION pg_trgm"] if is_postgres else []  # Quorate has its function built in.
+    return [*extensions, *tables, *indexes, _VIEW, *procedures, *map(make_insert, TABLES)]
 
 
 def qualify_columns(alias: str, columns: list[Column]) -> list[Column]:

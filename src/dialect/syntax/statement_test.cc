@@ -67,6 +67,7 @@ TEST(StatementTest, RefusesWithSqlstate) {
       {"COPY t TO STDOUT (FORMAT binary, HEADER)", "0A000"},
       {"CREATE PROCEDURE p() AS $$ COMMIT $$", "0A000"},
       {"CREATE PROCEDURE p(a INTEGER) AS $$ SELECT :b $$", "42P02"},
+      {"CREATE PROCEDURE p(a INTEGER) AS $$ SELECT $2 $$", "42P02"},
       {"SELECT $65536", "42P02"},
       {"SELECT 1; SELECT 2", "42601"},
       {"SELECT 'open", "42601"},
