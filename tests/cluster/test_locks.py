@@ -132,7 +132,8 @@ def test_table_lock_needs_a_block_and_a_table(connection, other, rows):
 
 
 def test_table_locks_conflict_as_in_postgres(connection, other, rows):
-    modes = ["ROW SHARE", "SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"]
+    modes = ["ROW SHARE", "SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE",
+             "ACCESS EXCLUSIVE"]
     compatible_modes = [{"SHARE"}, *({"ROW SHARE", mode} for mode in modes[:4])]
     with expect_sqlstate("25P01"):
         connection.execute(f"LOCK TABLE {rows}")

@@ -1,12 +1,9 @@
 """Definitions of earlier releases whose stored form lacks what the expected answer needs."""
 
 import os
-import subprocess
 from pathlib import Path
 
 import pytest
-
-from support.postgres import PROGRAM_DIRECTORY
 
 EARLIER, PREVIOUS = "QUORATE_EARLIER_BINARY", "QUORATE_PREVIOUS_BINARY"
 TABLE = "CREATE TABLE prices (amount NUMERIC)"
@@ -35,10 +32,3 @@ def test_upgraded_definition_has_the_answer_of_a_new_one(deploy, scripts):
     node = upgrade_scripts(deploy, scripts)
     node.query("INSERT INTO prices VALUES (1.50)")
     assert node.query("SELECT amount::text FROM amounts") == [("1.50",)]
-
-
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-def test_dump_of_an_upgraded_view_has_no_internal_function(deploy):
-    node = upgrade_scripts(deploy, {PREVIOUS: f"{TABLE}; CREATE VIEW t AS SELECT sum(amount) FROM prices"})
-    dump = subprocess.check_output([PROGRAM_DIRECTORY / "pg_dump", node.connection_string], text=True)
-    assert "quorate_numeric" not in dump

@@ -3,6 +3,7 @@
 #include "dialect/catalog/definition_text.h"
 #include "dialect/catalog/domains.h"
 #include "dialect/catalog/materialized_views.h"
+#include "dialect/catalog/restored_source.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/view_summary.h"
@@ -80,8 +81,8 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
       const CatalogEntry view = entry.kind == kView
                                     ? entry
                                     : schema.find_catalog_entry({kView}, get_query_name(entry.name)).value();
-      relation.query = view.source.empty() ? std::string(get_view_query(remove_view_summary(
-                                                 definitions[make_definition_key(false, view.name)])))
+      relation.query = view.source.empty() ? restore_view_source(get_view_query(remove_view_summary(
+                                                 definitions[make_definition_key(false, view.name)])), relation.columns)
                                            : view.source;
       relation.has_column_list = view.has_property(property::kHasColumnList);
     }
@@ -91,8 +92,9 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
       if (part->kind == kTrigger)
         relation.triggers.push_back({*part, part->source.empty() ? part_sql : part->source});
       if (part->kind != kIndex) continue;
-      add_index(schema, relation, *part,
-                parse_index_body(part->source.empty() ? get_index_body(part_sql) : part->source));
+      add_index(
+          schema, relation, *part,
+          parse_index_body(part->source.empty() ? restore_source(get_index_body(part_sql)) : part->source));
       relations_.back().is_unique = part_sql.starts_with("CREATE UNIQUE");
     }
   }
@@ -120,15 +122,16 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     const std::string& source = column.entry.source;
     if (!stored.generated_sql.empty()) {
       column.generated = stored.is_stored ? 's' : 'v';
-      column.default_text =
-          enclose_expression(normalize_expression(source.empty() ? stored.generated_sql : source));
+      column.default_text = enclose_expression(
+          normalize_expression(source.empty() ? restore_source(stored.generated_sql) : source));
     } else if (const auto sequence =
                    find_column_sequence(table.entry.name, stored.name, stored.default_sql)) {
       column.default_text =
           format_sequence_default(split_stored_name(schema, sequence_names_[sequence->counter]));
       column.identity = sequence->is_always ? 'a' : '\0';
     } else {
-      column.default_text = format_default(schema, source.empty() ? stored.default_sql : source, column.type);
+      column.default_text =
+          format_default(schema, source.empty() ? restore_source(stored.default_sql) : source, column.type);
     }
     parse_number(column.entry.get_property(property::kDomainOid), column.domain_oid);
     if (const CatalogDomain* domain = find_domain(column.domain_oid);
@@ -147,6 +150,8 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     definition.constraints.erase(stored);  // An imported table may repeat a name.
     table.constraints.push_back(&constraint);
     constraints_by_oid_[entry->oid] = &constraint;
+    if (entry->source.empty())
+      constraint.definition.condition_sql = restore_source(constraint.definition.condition_sql);
     if (entry->kind != kKey) continue;
     constraint.index_oid = entry->oid + 1;
     IndexDefinition index{.has_equal_nulls = constraint.definition.has_equal_nulls};

@@ -79,7 +79,8 @@ Value get_index_definition(Context context, Arguments arguments) {
   const CatalogRelation* index = find_relation(context, arguments[0], ObjectKind::kIndex);
   if (index == nullptr) return {};
   if (get_flag(arguments, 1)) return format_index_column(*index, get_integer_argument(arguments[1]) - 1);
-  Value text = format_index(*index, !get_flag(arguments, 2) || context.qualifies_public(), context.qualifies_public());
+  Value text =
+      format_index(*index, !get_flag(arguments, 2) || context.qualifies_public(), context.qualifies_public());
   return get_expression(context, {&text, 1});
 }
 
@@ -147,16 +148,17 @@ Value get_function_definition(Context context, Arguments arguments) {
   const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(arguments[0]));
   if (entry == nullptr) return {};
   const std::string name = context.catalog.split_name(entry->name).format_text(/*qualifies_public=*/true);
-  if (entry->kind == ObjectKind::kFunction) return fmt::format("CREATE OR REPLACE FUNCTION {}{}\n", name, entry->source);
+  if (entry->kind == ObjectKind::kFunction)
+    return fmt::format("CREATE OR REPLACE FUNCTION {}{}\n", name, entry->source);
   const std::vector<CatalogProcedure>& procedures = context.catalog.get_procedures();
-  const auto procedure =
-      std::ranges::find(procedures, entry->oid, [](const CatalogProcedure& other) { return other.entry.oid; });
+  const auto procedure = std::ranges::find(procedures, entry->oid,
+                                           [](const CatalogProcedure& other) { return other.entry.oid; });
   if (procedure == procedures.end()) return {};
   std::vector<std::string> parameters;
   for (const auto& [parameter, type] : procedure->details.parameters)
     parameters.push_back(fmt::format("IN {} {}", format_identifier(parameter), format_type_name(type)));
-  return fmt::format("CREATE OR REPLACE PROCEDURE {}({})\n LANGUAGE sql\nAS $procedure$\n{};\n$procedure$\n", name,
-                     fmt::join(parameters, ", "), fmt::join(procedure->details.statements, ";\n"));
+  return fmt::format("CREATE OR REPLACE PROCEDURE {}({})\n LANGUAGE sql\nAS $procedure$\n{};\n$procedure$\n",
+                     name, fmt::join(parameters, ", "), fmt::join(procedure->details.statements, ";\n"));
 }
 
 // Takes an index, the position of a key, and the name of a property of its order.
@@ -167,8 +169,9 @@ Value check_index_column_property(Context context, Arguments arguments) {
   const IndexKey& key = index->index.keys[position - 1];
   const Token name{.text = get_text_argument(arguments[2])};
   if (!name.is_any({"orderable", "asc", "desc", "nulls_first", "nulls_last"}))
-    throw SqlException(sqlstate::kFeatureNotSupported,
-                       fmt::format("the property {} of an index is not supported", quote_for_message(name.text)));
+    throw SqlException(
+        sqlstate::kFeatureNotSupported,
+        fmt::format("the property {} of an index is not supported", quote_for_message(name.text)));
   return int64_t{index->index.method == "btree" &&
                  name.is_any({"orderable", key.is_descending ? "desc" : "asc",
                               key.has_nulls_first ? "nulls_first" : "nulls_last"})};

@@ -107,8 +107,9 @@ std::optional<std::string> format_list_test(const CatalogConstraint& check, bool
   const auto convert_text = [&](const std::string& text, std::string_view cast) {
     return column->type.type == Type::kText ? text : enclose_text(text).append(cast);
   };
-  return enclose_text(fmt::format("{} = ANY ({})", convert_text(format_identifier(column->name), "::text"),
-                                  convert_text(fmt::format("ARRAY[{}]", fmt::join(items, ", ")), "::text[]")));
+  return enclose_text(
+      fmt::format("{} = ANY ({})", convert_text(format_identifier(column->name), "::text"),
+                  convert_text(fmt::format("ARRAY[{}]", fmt::join(items, ", ")), "::text[]")));
 }
 
 }  // namespace
@@ -213,9 +214,10 @@ std::string format_index(const CatalogRelation& index, bool qualifies_public, bo
     if (key.operator_class.ends_with("_trgm_ops") && is_dump) key.operator_class.insert(0, "public.");
     keys.push_back(format_index_key(key));
   }
-  std::string text = fmt::format("CREATE {}INDEX {} ON {} USING {} ({})", index.is_unique ? "UNIQUE " : "",
-                                 format_identifier(index.name.name),
-                                 index.table->name.format_text(qualifies_public), definition.method, fmt::join(keys, ", "));
+  std::string text =
+      fmt::format("CREATE {}INDEX {} ON {} USING {} ({})", index.is_unique ? "UNIQUE " : "",
+                  format_identifier(index.name.name), index.table->name.format_text(qualifies_public),
+                  definition.method, fmt::join(keys, ", "));
   if (!definition.included_columns.empty())
     text += fmt::format(" INCLUDE ({})", format_identifiers(definition.included_columns));
   if (definition.has_equal_nulls) text += kEqualNullsClause;

@@ -10,7 +10,8 @@ namespace quorate::sql {
 struct IndexMethod {
   std::string_view name;
   int64_t oid;
-  // A B-tree serves the searches of the method. Otherwise the index is empty, and its searches scan the table.
+  // A B-tree serves the searches of the method. Otherwise the index is empty, and its searches scan the
+  // table.
   bool has_entries;
 };
 

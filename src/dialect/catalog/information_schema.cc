@@ -116,11 +116,10 @@ void set_column_type(const CatalogContext& context, DeclaredType type, SystemRow
   const CatalogEnum* named_type = is_enum_array_type(type.type)
                                       ? context.catalog.find_enum(get_type_oid(get_element_type(type.type)))
                                       : user_type;
-  rows.set_fields(
-      {{"data_type", describe_data_type(type.type)},
-       {"udt_catalog", context.get_database_name()},
-       {"udt_schema", named_type != nullptr ? named_type->name.schema : "pg_catalog"},
-       {"udt_name", get_internal_type_name(context.catalog, type.type)}});
+  rows.set_fields({{"data_type", describe_data_type(type.type)},
+                   {"udt_catalog", context.get_database_name()},
+                   {"udt_schema", named_type != nullptr ? named_type->name.schema : "pg_catalog"},
+                   {"udt_name", get_internal_type_name(context.catalog, type.type)}});
   set_number_precision(type, rows);
   if (is_text_type(type.type)) {
     rows.set_fields(
@@ -297,9 +296,9 @@ void add_routines(const CatalogContext& context, SystemRows& rows) {
     const Type type = parse_written_type(function.result_sql).type;
     add_routine(entry, function.body);
     rows.set_fields({{"is_deterministic", format_flag(function.volatility == 'i')},
-                     {"data_type", function.result_sql.empty()
-                                       ? "record"
-                                       : type == Type::kUnknown ? "USER-DEFINED" : describe_data_type(type)}});
+                     {"data_type", function.result_sql.empty() ? "record"
+                                   : type == Type::kUnknown    ? "USER-DEFINED"
+                                                               : describe_data_type(type)}});
   }
   for (const auto& [entry, details] : context.catalog.get_procedures())
     add_routine(entry, fmt::format("{};", fmt::join(details.statements, ";\n")));
@@ -322,7 +321,9 @@ void add_triggers(const CatalogContext& context, SystemRows& rows) {
                     {"event_object_table", table.name.name},
                     {"action_statement", cursor.get_text({cursor.get_index(), cursor.get_token_count()})},
                     {"action_orientation", "ROW"},
-                    {"action_timing", timing.is("OF") ? "INSTEAD OF" : timing.is("AFTER") ? "AFTER" : "BEFORE"}});
+                    {"action_timing", timing.is("OF")      ? "INSTEAD OF"
+                                      : timing.is("AFTER") ? "AFTER"
+                                                           : "BEFORE"}});
     }
   }
 }

@@ -82,7 +82,7 @@ void add_classes(const CatalogContext& context, SystemRows& rows) {
                   {"reltype", kind == kTable || kind == kView ? relation.entry.oid + kEnumArrayOffset : 0},
                   {"relowner", get_owner_oid(kind == kIndex ? relation.table->entry : relation.entry)},
                   {"relacl", format_object_acl(relation.entry, context.catalog.get_users())},
-                  {"relam", kind == kIndex ? find_by_name(kIndexMethods, relation.index.method)->oid
+                  {"relam", kind == kIndex   ? find_by_name(kIndexMethods, relation.index.method)->oid
                             : kind == kTable ? kHeapOid
                                              : 0},
                   {"relfilenode", kind == kView ? 0 : relation.entry.oid},

@@ -343,7 +343,8 @@ std::string_view get_index_body(std::string_view sql) {
   TokenCursor cursor(sql);
   while (!cursor.peek_token().is("(")) cursor.read_token();
   const uint32_t index = cursor.get_index();
-  const bool has_method = cursor.get_token(index - 2).is("USING") && fold_identifier(cursor.get_token(index - 1)) != "btree";
+  const bool has_method =
+      cursor.get_token(index - 2).is("USING") && fold_identifier(cursor.get_token(index - 1)) != "btree";
   return cursor.get_text({has_method ? index - 2 : index, cursor.get_token_count()});
 }
 

@@ -12,7 +12,8 @@ constexpr std::string_view kTablePrivilegeColumns =
 
 constexpr std::string_view kTableUseColumns =
     "relid:oid schemaname relname seq_scan:int8 idx_scan:int8 n_live_tup:int8 n_dead_tup:int8 "
-    "last_vacuum:timestamptz last_autovacuum:timestamptz last_analyze:timestamptz last_autoanalyze:timestamptz";
+    "last_vacuum:timestamptz last_autovacuum:timestamptz last_analyze:timestamptz "
+    "last_autoanalyze:timestamptz";
 
 constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
     {"pg_am", 2601, "oid:oid amname amhandler:regproc amtype:char"},
@@ -196,9 +197,11 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "table_catalog table_schema table_name column_name constraint_catalog constraint_schema "
      "constraint_name"},
     {"information_schema.domains", 13324,
-     "domain_catalog domain_schema domain_name data_type character_maximum_length:int4 domain_default udt_name"},
+     "domain_catalog domain_schema domain_name data_type character_maximum_length:int4 domain_default "
+     "udt_name"},
     {"information_schema.foreign_tables", 13520,
-     "foreign_table_catalog foreign_table_schema foreign_table_name foreign_server_catalog foreign_server_name"},
+     "foreign_table_catalog foreign_table_schema foreign_table_name foreign_server_catalog "
+     "foreign_server_name"},
     {"information_schema.key_column_usage", 13329,
      "constraint_catalog constraint_schema constraint_name table_catalog table_schema table_name "
      "column_name ordinal_position:int4 position_in_unique_constraint:int4"},
@@ -207,7 +210,8 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "unique_constraint_schema unique_constraint_name match_option update_rule delete_rule"},
     {"information_schema.role_table_grants", 13421, kTablePrivilegeColumns},
     {"information_schema.routines", 13377,
-     "specific_catalog specific_schema specific_name routine_catalog routine_schema routine_name routine_type "
+     "specific_catalog specific_schema specific_name routine_catalog routine_schema routine_name "
+     "routine_type "
      "data_type routine_body routine_definition external_language is_deterministic security_type"},
     {"information_schema.schemata", 13382,
      "catalog_name schema_name schema_owner default_character_set_catalog default_character_set_schema "
@@ -225,7 +229,8 @@ constexpr auto kDeclarations = std::to_array<SystemTableDeclaration>({
      "user_defined_type_catalog user_defined_type_schema user_defined_type_name is_insertable_into "
      "is_typed commit_action"},
     {"information_schema.triggers", 13440,
-     "trigger_catalog trigger_schema trigger_name event_manipulation event_object_catalog event_object_schema "
+     "trigger_catalog trigger_schema trigger_name event_manipulation event_object_catalog "
+     "event_object_schema "
      "event_object_table action_statement action_orientation action_timing"},
     {"information_schema.views", 13483,
      "table_catalog table_schema table_name view_definition check_option is_updatable is_insertable_into "

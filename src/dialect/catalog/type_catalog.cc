@@ -72,8 +72,9 @@ std::string format_catalog_type(const CatalogContext& context, const DeclaredTyp
 
 int64_t get_type_function_oid(Type type, TypeFunction function) {
   const auto types = get_type_properties();
-  const int64_t index = is_enum_type(type) ? std::ssize(types) + 1
-                                           : std::ranges::find(types, type, &TypeProperties::type) - types.begin();
+  const int64_t index = is_enum_type(type)
+                            ? std::ssize(types) + 1
+                            : std::ranges::find(types, type, &TypeProperties::type) - types.begin();
   return kTypeFunctionBase + index * std::ssize(kTypeFunctionSuffixes) + static_cast<int64_t>(function);
 }
 
@@ -85,8 +86,8 @@ const std::vector<CatalogEntry>& get_type_functions() {
     std::vector<CatalogEntry> functions;
     for (const std::string_view name : names) {
       const bool has_underscore = Token{.text = name}.is_any(
-          {"array", "cidr", "date", "enum", "inet", "interval", "json", "jsonb", "jsonpath", "numeric", "record", "time",
-           "timestamp", "timestamptz", "uuid"});
+          {"array", "cidr", "date", "enum", "inet", "interval", "json", "jsonb", "jsonpath", "numeric",
+           "record", "time", "timestamp", "timestamptz", "uuid"});
       for (const std::string_view suffix : kTypeFunctionSuffixes)
         functions.push_back({.oid = kTypeFunctionBase + std::ssize(functions),
                              .name = std::string(name).append(has_underscore ? "_" : "").append(suffix)});

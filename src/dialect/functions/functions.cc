@@ -144,7 +144,7 @@ std::span<const ScalarFunction> get_scalar_functions() {
           get_binary_functions(),      get_regexp_functions(),        get_math_functions(),
           get_time_format_functions(), get_number_format_functions(), get_interval_functions(),
           get_json_constructors(),     get_jsonb_functions(),         get_json_path_functions(),
-          get_trigram_functions(), get_utility_functions()})
+          get_trigram_functions(),     get_utility_functions()})
       functions.insert(functions.end(), part.begin(), part.end());
     return functions;
   }();

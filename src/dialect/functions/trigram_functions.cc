@@ -22,7 +22,8 @@ Trigrams list_trigrams(std::string_view original) {
   uint64_t window = kPadding;
   for (size_t offset = 0; offset < text.size();) {
     const int32_t code_point = read_code_point(text, offset);
-    const bool is_in_word = code_point >= 0 && (u_isUAlphabetic(code_point) != 0 || u_isdigit(code_point) != 0);
+    const bool is_in_word =
+        code_point >= 0 && (u_isUAlphabetic(code_point) != 0 || u_isdigit(code_point) != 0);
     if (!is_in_word && window == kPadding) continue;
     window = (window << kCodePointBits | (is_in_word ? code_point : ' ')) & kMask;
     if (trigrams.insert(window).second && trigrams.size() % 4096 == 0) {
@@ -38,8 +39,10 @@ Value compute_similarity(Arguments arguments) {
   const Trigrams left = list_trigrams(get_text_argument(arguments[0]));
   const Trigrams right = list_trigrams(get_text_argument(arguments[1]));
   if (left.empty() || right.empty()) return 0.0;
-  const size_t shared_count = std::ranges::count_if(left, [&](uint64_t trigram) { return right.contains(trigram); });
-  return double{static_cast<float>(shared_count) / static_cast<float>(left.size() + right.size() - shared_count)};
+  const size_t shared_count =
+      std::ranges::count_if(left, [&](uint64_t trigram) { return right.contains(trigram); });
+  return double{static_cast<float>(shared_count) /
+                static_cast<float>(left.size() + right.size() - shared_count)};
 }
 
 constexpr auto kFunctions =

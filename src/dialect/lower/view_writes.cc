@@ -32,8 +32,8 @@ struct Projection {
 bool changes_row_count(std::string_view item) {
   return has_token(item, [](const Token& token, const Token& next) {
     const std::string name = to_lower(token.text);
-    return token.is("OVER") ||
-           (next.is("(") && (has_signature_trait(name, kAggregate) || has_signature_trait(name, kReturnsRows)));
+    return token.is("OVER") || (next.is("(") && (has_signature_trait(name, kAggregate) ||
+                                                 has_signature_trait(name, kReturnsRows)));
   });
 }
 
@@ -43,8 +43,8 @@ void add_item(const TokenCursor& cursor, TokenRange range, const Projection& sou
   const Token& last = cursor.get_token(range.end - 1);
   if (first.is("*")) return void(std::ranges::copy(source.columns, std::back_inserter(result.columns)));
   const bool is_column =
-      first.is_identifier() &&
-      (range.end == range.begin + 1 || (range.end == range.begin + 3 && cursor.get_token(range.begin + 1).is("AS")));
+      first.is_identifier() && (range.end == range.begin + 1 ||
+                                (range.end == range.begin + 3 && cursor.get_token(range.begin + 1).is("AS")));
   const MappedColumn* column = is_column ? find_by_name(source.columns, unquote_token(first)) : nullptr;
   result.columns.push_back({unquote_token(last), column != nullptr ? column->table_column : ""});
 }
@@ -60,18 +60,20 @@ std::optional<Projection> read_projection(TokenCursor& cursor, Schema& schema, i
     items.push_back(skip_terms_until(cursor, {",", "FROM"}));
     if (items.back().is_empty() || changes_row_count(cursor.get_text(items.back()))) return std::nullopt;
   } while (cursor.accept_token(","));
-  if (!cursor.accept_token("FROM") || cursor.get_token(cursor.get_index() - 2).is("DISTINCT")) return std::nullopt;
+  if (!cursor.accept_token("FROM") || cursor.get_token(cursor.get_index() - 2).is("DISTINCT"))
+    return std::nullopt;
   const bool is_subquery = cursor.accept_token("(");
   const std::optional<Projection> source =
       is_subquery ? read_projection(cursor, schema, depth + 1)
                   : find_relation_projection(schema.find_table(read_object_name(cursor)), schema, depth + 1);
   if (!source || (is_subquery && !cursor.accept_token(")"))) return std::nullopt;
-  if (cursor.accept_token("AS") ||
-      (cursor.peek_token().is_identifier() && !cursor.peek_token().is_any({"WHERE", "ORDER", "LIMIT", "OFFSET"})))
+  if (cursor.accept_token("AS") || (cursor.peek_token().is_identifier() &&
+                                    !cursor.peek_token().is_any({"WHERE", "ORDER", "LIMIT", "OFFSET"})))
     cursor.read_token();
   Projection result{source->table, {}, source->has_condition || cursor.peek_token().is("WHERE")};
   if (cursor.peek_token().is_any({"WHERE", "ORDER"}))
-    skip_terms_until(cursor, {"GROUP", "HAVING", "WINDOW", "UNION", "EXCEPT", "INTERSECT", "LIMIT", "OFFSET", "FETCH"});
+    skip_terms_until(
+        cursor, {"GROUP", "HAVING", "WINDOW", "UNION", "EXCEPT", "INTERSECT", "LIMIT", "OFFSET", "FETCH"});
   if (!cursor.is_at_end() && !cursor.peek_token().is(")")) return std::nullopt;
   for (const TokenRange item : items) add_item(cursor, item, *source, result);
   return result;
@@ -81,7 +83,8 @@ std::optional<Projection> find_relation_projection(const Table* relation, Schema
   if (relation == nullptr || relation->is_materialized) return std::nullopt;
   std::optional<Projection> projection = Projection{relation};
   if (relation->view_sql.empty()) {
-    for (const TableColumn& column : relation->columns) projection->columns.push_back({column.name, column.name});
+    for (const TableColumn& column : relation->columns)
+      projection->columns.push_back({column.name, column.name});
     return projection;
   }
   const std::optional<CatalogEntry> view = schema.find_catalog_entry({ObjectKind::kView}, relation->name);
@@ -110,8 +113,10 @@ class ViewWriteLowering {
     const TableReference& target = write_.target;
     std::string text = fmt::format("{} AS {}", format_name(*projection_.table), alias_);
     if (write_.source != nullptr && write_.columns.empty()) text += format_column_list();
-    edits_.push_back({{target.name_range.begin, std::max(target.name_range.end, target.alias_range.end)}, text});
-    if (projection_.has_condition && (write_.is_delete || (!write_.has_upsert && !write_.assignments.empty())))
+    edits_.push_back(
+        {{target.name_range.begin, std::max(target.name_range.end, target.alias_range.end)}, text});
+    if (projection_.has_condition &&
+        (write_.is_delete || (!write_.has_upsert && !write_.assignments.empty())))
       add_row_condition();
     for (const ResultItem& item : write_.block.items) {
       if (!item.expression) expand_star(item);
@@ -142,7 +147,8 @@ class ViewWriteLowering {
                                        quote_for_message(view_.name)));
     }
     for (const MappedColumn& column : projection_.columns) {
-      if (!equals_ignoring_case(column.name, column.table_column) && has_name(cursor_.get_text(), column.name))
+      if (!equals_ignoring_case(column.name, column.table_column) &&
+          has_name(cursor_.get_text(), column.name))
         refuse_write("that names its renamed or computed column " + quote_for_message(column.name));
     }
     const bool has_other_columns = projection_.columns.size() != projection_.table->columns.size() ||
@@ -153,7 +159,8 @@ class ViewWriteLowering {
     const uint32_t begin = std::max(write_.target.name_range.end, write_.target.alias_range.end);
     for (uint32_t index = begin; index < cursor_.get_token_count() && has_other_columns; ++index) {
       const Token& token = cursor_.get_token(index);
-      const bool is_row = token.is_identifier() && !cursor_.get_token(index - 1).is_any({".", "FROM", "JOIN"}) &&
+      const bool is_row = token.is_identifier() &&
+                          !cursor_.get_token(index - 1).is_any({".", "FROM", "JOIN"}) &&
                           Token{.text = unquote_token(token)}.is_any(
                               {write_.target.get_visible_name(), "old", "new", "excluded"}) &&
                           (!cursor_.get_token(index + 1).is(".") ||
@@ -163,7 +170,8 @@ class ViewWriteLowering {
   }
 
   const std::string& get_table_column(const MappedColumn& column) const {
-    if (column.table_column.empty()) refuse_write("that needs its computed column " + quote_for_message(column.name));
+    if (column.table_column.empty())
+      refuse_write("that needs its computed column " + quote_for_message(column.name));
     return column.table_column;
   }
 
@@ -171,7 +179,8 @@ class ViewWriteLowering {
     const QueryBlock& block = write_.source->blocks.front();
     std::vector<std::string> names;
     for (const MappedColumn& column : projection_.columns) {
-      if (block.rows.empty() || names.size() < block.rows.front().size()) names.push_back(get_table_column(column));
+      if (block.rows.empty() || names.size() < block.rows.front().size())
+        names.push_back(get_table_column(column));
     }
     return fmt::format(" ({})", quote_identifiers(names));
   }
@@ -182,13 +191,14 @@ class ViewWriteLowering {
     for (const TableColumn& key : projection_.table->columns) {
       if (!key.is_key) continue;
       const auto column = std::ranges::find(projection_.columns, key.name, &MappedColumn::table_column);
-      if (column == projection_.columns.end()) refuse_write("that has a condition and lacks its table's primary key");
-      equalities.push_back(
-          fmt::format("quorate_view.{} = {}.{}", quote_identifier(column->name), alias_, quote_identifier(key.name)));
+      if (column == projection_.columns.end())
+        refuse_write("that has a condition and lacks its table's primary key");
+      equalities.push_back(fmt::format("quorate_view.{} = {}.{}", quote_identifier(column->name), alias_,
+                                       quote_identifier(key.name)));
     }
     if (equalities.empty()) refuse_write("that has a condition, on a table without a primary key,");
-    const std::string test = fmt::format("EXISTS (SELECT 1 FROM {} AS quorate_view WHERE {})", format_name(view_),
-                                         fmt::join(equalities, " AND "));
+    const std::string test = fmt::format("EXISTS (SELECT 1 FROM {} AS quorate_view WHERE {})",
+                                         format_name(view_), fmt::join(equalities, " AND "));
     const uint32_t end = write_.block.source_range.end;
     if (write_.block.conditions.empty()) {
       if (edits_.back().range.end == end) return void(edits_.back().text += " WHERE " + test);
@@ -205,8 +215,8 @@ class ViewWriteLowering {
     if (!item.name && !write_.block.tables.empty()) refuse_write("with RETURNING * beside other tables");
     std::vector<std::string> items;
     for (const MappedColumn& column : projection_.columns)
-      items.push_back(fmt::format("{}.{} AS {}", quote_identifier(row), quote_identifier(get_table_column(column)),
-                                  quote_identifier(column.name)));
+      items.push_back(fmt::format("{}.{} AS {}", quote_identifier(row),
+                                  quote_identifier(get_table_column(column)), quote_identifier(column.name)));
     edits_.push_back({item.range, fmt::to_string(fmt::join(items, ", "))});
   }
 
@@ -224,7 +234,8 @@ class ViewWriteLowering {
 void lower_view_write(const Write& write, const Table& view, Schema& schema, const TokenCursor& cursor) {
   if (cursor.get_token(write.first_token_index).is("TRUNCATE")) return;
   if (std::optional<Projection> projection = find_relation_projection(&view, schema, 0))
-    restart_translation(cursor, ViewWriteLowering(write, view, std::move(*projection), schema, cursor).list_edits());
+    restart_translation(cursor,
+                        ViewWriteLowering(write, view, std::move(*projection), schema, cursor).list_edits());
 }
 
 }  // namespace quorate::sql

@@ -7,7 +7,8 @@
 namespace quorate::sql {
 
 // Restarts the translation if `view` has no trigger, and only selects and filters the rows of one table or of
-// one such view. Otherwise it returns. Resolve `write` against the columns of `view` first, since the table may have more.
+// one such view. Otherwise it returns. Resolve `write` against the columns of `view` first, since the table
+// may have more.
 void lower_view_write(const Write& write, const Table& view, Schema& schema, const TokenCursor& cursor);
 
 }  // namespace quorate::sql

@@ -81,9 +81,9 @@ void Resolver::translate_create_index() {
     const std::string method_name = cursor_.read_name();
     method = find_by_name(kIndexMethods, method_name);
     if (method == nullptr || (cursor_.get_token(1).is("UNIQUE") && method->name != "btree"))
-      cursor_.throw_unsupported(cursor_.get_index() - 1,
-                                fmt::format("{} index with the method {}", method == nullptr ? "an" : "a unique",
-                                            quote_for_message(method_name)));
+      cursor_.throw_unsupported(cursor_.get_index() - 1, fmt::format("{} index with the method {}",
+                                                                     method == nullptr ? "an" : "a unique",
+                                                                     quote_for_message(method_name)));
     rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
   }
   std::vector<Expression> expressions = parse_index_keys();

@@ -6,15 +6,17 @@ namespace {
 bool precedes_operand(const Token& token) {
   return token.kind == TokenKind::kOperator
              ? !token.is_any({")", "]", ";"})
-             : token.is_any({"SELECT", "DISTINCT", "WHERE", "AND", "OR", "NOT", "BY", "SET", "RETURNING", "CASE",
-                             "WHEN", "THEN", "ELSE", "HAVING", "ON", "USING", "BETWEEN", "LIKE", "ILIKE"});
+             : token.is_any({"SELECT", "DISTINCT", "WHERE", "AND", "OR", "NOT", "BY", "SET", "RETURNING",
+                             "CASE", "WHEN", "THEN", "ELSE", "HAVING", "ON", "USING", "BETWEEN", "LIKE",
+                             "ILIKE"});
 }
 
 bool follows_operand(const Token& token) {
   return token.kind == TokenKind::kEnd || (token.kind == TokenKind::kOperator && !token.is("(")) ||
-         token.is_any({"AS", "IS", "IN", "NOT", "LIKE", "ILIKE", "BETWEEN", "AND", "OR", "ASC", "DESC", "NULLS",
-                       "WHEN", "THEN", "ELSE", "END", "FROM", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT",
-                       "OFFSET", "UNION", "RETURNING", "COLLATE", "AT"});
+         token.is_any({"AS",    "IS",     "IN",    "NOT",       "LIKE",    "ILIKE",  "BETWEEN",
+                       "AND",   "OR",     "ASC",   "DESC",      "NULLS",   "WHEN",   "THEN",
+                       "ELSE",  "END",    "FROM",  "WHERE",     "GROUP",   "HAVING", "ORDER",
+                       "LIMIT", "OFFSET", "UNION", "RETURNING", "COLLATE", "AT"});
 }
 
 // Whether a statement, or an action of MERGE, begins at `index`.
@@ -34,8 +36,8 @@ bool begins_column_definition(const TokenCursor& cursor, uint32_t index) {
   if (cursor.get_token(0).is("ALTER"))
     return previous.is_any({"ADD", "RENAME", "TO"}) && !cursor.get_token(index).is("IF") &&
            !cursor.get_token(index - 2).is_any({"ADD", "COLUMN", "RENAME"});
-  if (!cursor.get_token(0).is("CREATE") || !(cursor.get_token(1).is("TABLE") || cursor.get_token(2).is("TABLE")) ||
-      !previous.is_any({"(", ","}))
+  if (!cursor.get_token(0).is("CREATE") ||
+      !(cursor.get_token(1).is("TABLE") || cursor.get_token(2).is("TABLE")) || !previous.is_any({"(", ","}))
     return false;
   return cursor.get_token(index + 1).is_identifier() && !begins_write(cursor, index);
 }

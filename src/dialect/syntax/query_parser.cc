@@ -10,7 +10,8 @@ constexpr size_t kMaxSetOperandCount = 500;  // SQLite's limit.
 
 bool begins_query(const TokenCursor& cursor, uint32_t distance) {
   const Token& token = cursor.peek_token(distance);
-  return token.is_any({"SELECT", "WITH", "TABLE"}) || (token.is("VALUES") && cursor.peek_token(distance + 1).is("("));
+  return token.is_any({"SELECT", "WITH", "TABLE"}) ||
+         (token.is("VALUES") && cursor.peek_token(distance + 1).is("("));
 }
 
 bool is_set_operator(const Token& token) {
@@ -59,8 +60,7 @@ bool Parser::is_at_query(uint32_t distance) const {
 
 // A subquery may have several pairs of parentheses.
 bool Parser::is_at_subquery() const {
-  return cursor_.peek_token().is("(") &&
-         (begins_query(cursor_, 1) || skip_parenthesized_query(0) != 0);
+  return cursor_.peek_token().is("(") && (begins_query(cursor_, 1) || skip_parenthesized_query(0) != 0);
 }
 
 std::variant<Query, Write> Parser::parse_data_statement() {
@@ -261,10 +261,10 @@ std::optional<std::string> Parser::parse_alias() {
   if (token.kind == TokenKind::kString &&
       (previous.kind == TokenKind::kString || previous.text.end() == token.text.begin()))
     cursor_.throw_unsupported(cursor_.get_index(), "a string with a prefix or in several parts");
-  const bool starts_clause = is_at_join() ||
-                             token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR", "TABLESAMPLE"}) ||
-                             (token.is("WITH") && cursor_.peek_token(1).is_any({"NO", "DATA", "CHECK", "LOCAL", "CASCADED"})) ||
-                             (token.is("WINDOW") && cursor_.peek_token(2).is("AS"));
+  const bool starts_clause =
+      is_at_join() || token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR", "TABLESAMPLE"}) ||
+      (token.is("WITH") && cursor_.peek_token(1).is_any({"NO", "DATA", "CHECK", "LOCAL", "CASCADED"})) ||
+      (token.is("WINDOW") && cursor_.peek_token(2).is("AS"));
   if (token.kind == TokenKind::kString || (is_at_name() && !starts_clause)) return cursor_.read_name();
   return std::nullopt;
 }

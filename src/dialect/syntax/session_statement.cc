@@ -145,7 +145,8 @@ bool parse_set(TokenCursor& cursor, ParsedStatement& statement) {
   if (cursor.accept_token("TRANSACTION")) {
     return set_result(statement, StatementKind::kSetTransaction, "SET", read_transaction_modes(cursor));
   }
-  const bool has_keyword_syntax = cursor.peek_token().is_any({"TIME", "NAMES", "ROLE", "SCHEMA", "SESSION"}) &&
+  const bool has_keyword_syntax =
+      cursor.peek_token().is_any({"TIME", "NAMES", "ROLE", "SCHEMA", "SESSION"}) &&
       !cursor.peek_token(1).is_any({"=", "TO", "."});
   setting.name = read_setting_name(cursor);
   if (!has_keyword_syntax && !cursor.accept_any({"=", "TO"})) cursor.throw_syntax_error();
@@ -199,8 +200,10 @@ bool parse_lock_statement(TokenCursor& cursor, ParsedStatement& statement) {
     return set_result(statement, StatementKind::kRead, std::string(kLockTableVerb));
   }
   std::string queries;
-  for (const TokenRange range : lock.name_ranges) queries += fmt::format("SELECT 1 FROM {};", cursor.get_text(range));
-  return set_result(statement, StatementKind::kLockTable, std::string(kLockTableVerb), NameDetails{std::move(queries)});
+  for (const TokenRange range : lock.name_ranges)
+    queries += fmt::format("SELECT 1 FROM {};", cursor.get_text(range));
+  return set_result(statement, StatementKind::kLockTable, std::string(kLockTableVerb),
+                    NameDetails{std::move(queries)});
 }
 
 bool parse_cleanup(TokenCursor& cursor, ParsedStatement& statement) {

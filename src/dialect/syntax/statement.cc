@@ -14,7 +14,8 @@
 namespace quorate::sql {
 namespace {
 
-// Finds the semicolon that ends a statement. The body of a trigger or of BEGIN ATOMIC holds semicolons, and ends in "; END".
+// Finds the semicolon that ends a statement. The body of a trigger or of BEGIN ATOMIC holds semicolons, and
+// ends in "; END".
 class TerminatorDetector {
  public:
   // Call with each token of one statement, in order.
@@ -75,8 +76,9 @@ bool may_read_settings(const TokenCursor& cursor) {
 }
 
 bool is_storage_parameter(const Token& name) {
-  return name.is_any(
-             {"fillfactor", "deduplicate_items", "parallel_workers", "toast", "toast_tuple_target", "fastupdate", "gin_pending_list_limit", "pages_per_range", "autosummarize", "buffering", "oids"}) ||
+  return name.is_any({"fillfactor", "deduplicate_items", "parallel_workers", "toast", "toast_tuple_target",
+                      "fastupdate", "gin_pending_list_limit", "pages_per_range", "autosummarize", "buffering",
+                      "oids"}) ||
          to_lower(name.text).starts_with("autovacuum_");
 }
 

@@ -59,8 +59,9 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
         !context_.is_in_compound_query)
       throw_lock_outside_block();
     if (context_.settings.get_values().is_read_only()) {
-      throw SqlException(sqlstate::kReadOnlySqlTransaction,
-                         "cannot execute SELECT FOR UPDATE, FOR SHARE or LOCK TABLE in a read-only transaction");
+      throw SqlException(
+          sqlstate::kReadOnlySqlTransaction,
+          "cannot execute SELECT FOR UPDATE, FOR SHARE or LOCK TABLE in a read-only transaction");
     }
     if (is_read_only_role) {
       throw SqlException(sqlstate::kInsufficientPrivilege,

@@ -14,7 +14,8 @@ constexpr int kMaxNestingDepth = 32;
   throw SqlException(Error{
       .sqlstate = sqlstate::kFeatureNotSupported,
       .message = fmt::format(R"(PL/pgSQL is not supported at or near "{:.40}")", cursor.peek_token().text),
-      .hint = "DO takes only schema changes, writes, IF, PERFORM, RAISE, and EXCEPTION WHEN duplicate_object THEN NULL or "
+      .hint = "DO takes only schema changes, writes, IF, PERFORM, RAISE, and EXCEPTION WHEN duplicate_object "
+              "THEN NULL or "
               "the like."});
 }
 
@@ -156,7 +157,8 @@ class BlockRunner {
     if (parsed.request_id || parsed.parameter_count != 0 || (user != nullptr && user->password))
       throw SqlException(sqlstate::kFeatureNotSupported,
                          "a request ID, a parameter or a password in DO is not supported");
-    if (parsed.kind == StatementKind::kWrite || parsed.kind == StatementKind::kRead) return void(plan.compile(context_).run({}, nullptr));
+    if (parsed.kind == StatementKind::kWrite || parsed.kind == StatementKind::kRead)
+      return void(plan.compile(context_).run({}, nullptr));
     change_schema(context_, plan, {});
     context_.schema.clear();
     context_.rows.clear_layouts();
