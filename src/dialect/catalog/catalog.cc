@@ -81,9 +81,12 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
       const CatalogEntry view = entry.kind == kView
                                     ? entry
                                     : schema.find_catalog_entry({kView}, get_query_name(entry.name)).value();
-      relation.query = view.source.empty() ? restore_view_source(get_view_query(remove_view_summary(
-                                                 definitions[make_definition_key(false, view.name)])), relation.columns)
-                                           : view.source;
+      relation.query =
+          view.source.empty()
+              ? restore_view_source(
+                    get_view_query(remove_view_summary(definitions[make_definition_key(false, view.name)])),
+                    relation.columns)
+              : view.source;
       relation.has_column_list = view.has_property(property::kHasColumnList);
     }
     for (const CatalogEntry* part : parts) {

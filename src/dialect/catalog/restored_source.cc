@@ -196,8 +196,8 @@ std::string restore_source(std::string_view translation) {
 std::string restore_view_source(std::string_view translation, std::span<const CatalogColumn> columns) {
   std::string query = restore_source(translation);
   const bool computes_values = has_token(translation, [](const Token& token, const Token& next) {
-    return token.kind == TokenKind::kString || token.kind == TokenKind::kNumber || token.kind == TokenKind::kBlob || token.is("NULL") ||
-           (token.is_identifier() && next.is("("));
+    return token.kind == TokenKind::kString || token.kind == TokenKind::kNumber ||
+           token.kind == TokenKind::kBlob || token.is("NULL") || (token.is_identifier() && next.is("("));
   });
   if (!computes_values || columns.empty()) return query;
   std::vector<std::string> names;
@@ -206,7 +206,8 @@ std::string restore_view_source(std::string_view translation, std::span<const Ca
     const std::string& name = names.emplace_back(format_identifier(column.name));
     items.push_back(column.type.type == kUnknown ? name : format_cast(name, column.type) + " AS " + name);
   }
-  return fmt::format("SELECT {} FROM ({}) AS restored ({})", fmt::join(items, ", "), query, fmt::join(names, ", "));
+  return fmt::format("SELECT {} FROM ({}) AS restored ({})", fmt::join(items, ", "), query,
+                     fmt::join(names, ", "));
 }
 
 }  // namespace quorate::sql

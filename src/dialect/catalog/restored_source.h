@@ -13,7 +13,8 @@ namespace quorate::sql {
 // of the internal ones. A call stays as it is if no signature tells its meaning.
 std::string restore_source(std::string_view translation);
 
-// Likewise for a view's query. Its constants have lost their types, so the result is cast to those of `columns`.
+// Likewise for a view's query. Its constants have lost their types, so the result is cast to those of
+// `columns`.
 std::string restore_view_source(std::string_view translation, std::span<const CatalogColumn> columns);
 
 }  // namespace quorate::sql
