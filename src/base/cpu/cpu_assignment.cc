@@ -307,6 +307,7 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.other_processes = busy_usage - own_usage;
     usage.benefits_from_polling = allows_polling && polling.is_beneficial && !has_cpu_quota();
     usage.is_shedding_load = is_shedding_load;
+    usage.front_end = threads.front_end;
     size_t reserved_count = plan.update(usage, now);
     const double background_usage = usage.other_threads - threads.network - threads.foreground;
     const ThreadSeparation::Usage groups{.cpu_count = usage.cpu_count,

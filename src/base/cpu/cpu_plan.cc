@@ -27,6 +27,12 @@ constexpr double kDemandDecay = 0.9;
 constexpr size_t kMinReservedCountToLend = 3;
 constexpr double kMaxLenderUsage = 0.15;
 constexpr double kWorkerUsageMargin = 0.25;
+// In a surge, the front end's usage is over these multiples of its mean, of the workers' usage, and of the
+// number of CPUs that are never reserved. Single commands stay below the second at any rate.
+constexpr double kSurgeGrowth = 2;
+constexpr double kSurgeWorkerRatio = 0.6;
+constexpr double kSurgeSharedCpuLoad = 0.35;
+constexpr Duration kSurgeDuration = std::chrono::milliseconds(700);  // The means have then caught up.
 
 }  // namespace
 
@@ -49,6 +55,17 @@ size_t CpuPlan::update(const Usage& usage, TimePoint now) {
   return reserved_count;
 }
 
+// The means take half a second to show a step in the rate of blocks or reads, and a confined front end builds
+// a backlog meanwhile. See journal/block-speed.md.
+bool CpuPlan::detect_front_end_surge(const Usage& usage, TimePoint now) {
+  const auto shared_count = static_cast<double>(usage.cpu_count - get_worker_count(usage.cpu_count));
+  if (usage.front_end > std::max({kSurgeGrowth * front_end_usage_, kSurgeWorkerRatio * usage.workers,
+                                  kSurgeSharedCpuLoad * shared_count}))
+    surge_until_ = now + kSurgeDuration;
+  front_end_usage_ = std::lerp(front_end_usage_, usage.front_end, kSmoothingFactor);
+  return now < surge_until_ && !usage.is_shedding_load;
+}
+
 size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   own_usage_ = std::lerp(own_usage_, usage.workers + usage.other_threads, kSmoothingFactor);
   other_process_usage_ = std::lerp(other_process_usage_, usage.other_processes, kSmoothingFactor);
@@ -61,7 +78,7 @@ size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   } else if (excess_usage < 0 && own_usage_ > kMinOwnUsage && now >= shared_until_) {
     owns_cpus_ = true;
   }
-  if (!owns_cpus_ || usage.cpu_count < kMinCpuCount) return 0;
+  if (detect_front_end_surge(usage, now) || !owns_cpus_ || usage.cpu_count < kMinCpuCount) return 0;
   // The kernel's work for the disk and the network runs on the shared CPUs too.
   const double shared_demand = other_thread_demand_ + std::max(other_process_usage_, 0.0);
   const size_t shared_count = std::clamp(static_cast<size_t>(std::ceil(shared_demand / kMaxSharedCpuLoad)),

@@ -28,6 +28,7 @@ class CpuPlan {
     bool benefits_from_polling = false;
     // The other threads would then spend more CPUs on refusals, so busy workers keep theirs.
     bool is_shedding_load = false;
+    double front_end = 0;  // A part of `other_threads`.
   };
 
   // Returns the number of reserved CPUs, which is at most get_worker_count(usage.cpu_count).
@@ -37,6 +38,7 @@ class CpuPlan {
   bool may_network_poll() const { return may_network_poll_; }
 
  private:
+  bool detect_front_end_surge(const Usage& usage, TimePoint now);
   size_t count_reserved_cpus(const Usage& usage, TimePoint now);
 
   bool may_workers_poll_ = false;
@@ -47,6 +49,8 @@ class CpuPlan {
   double other_process_usage_ = 0;  // The recent mean. The kernel counts it in ticks, so one period is noisy.
   double own_usage_ = 0;            // Likewise.
   double other_thread_usage_ = 0;   // Likewise.
+  double front_end_usage_ = 0;      // Likewise.
+  TimePoint surge_until_;
 };
 
 // The workers that a pool should run at once: about half of the CPUs, since the other threads need the rest.

@@ -69,6 +69,17 @@ TEST_F(CpuPlanTest, BusyFrontEndEndsTheReservationButOneBusyPeriodDoesNot) {
   EXPECT_EQ(report_usage({.cpu_count = 4, .workers = 2, .other_threads = 1.8}), 1);
 }
 
+TEST_F(CpuPlanTest, SurgeOfTheFrontEndEndsTheReservationAtOnceUnlessItIsOfWrites) {
+  constexpr CpuPlan::Usage kLight{.cpu_count = 5, .workers = 0.2, .other_threads = 0.4, .front_end = 0.1};
+  constexpr CpuPlan::Usage kBlocks{.cpu_count = 5, .workers = 1, .other_threads = 1.4, .front_end = 0.8};
+  constexpr CpuPlan::Usage kWrites{.cpu_count = 5, .workers = 2, .other_threads = 1.4, .front_end = 0.8};
+  EXPECT_EQ(report_usage(kLight), 3);
+  EXPECT_EQ(report_usage(kBlocks, /*period_count=*/1), 0);
+  EXPECT_EQ(report_usage(kBlocks), 3);
+  report_usage(kLight);
+  EXPECT_EQ(report_usage(kWrites, /*period_count=*/1), 3);
+}
+
 TEST_F(CpuPlanTest, TheKernelsWorkCountsAsDemandForSharedCpus) {
   EXPECT_EQ(report_usage({.cpu_count = 8, .workers = 2, .other_threads = 2.8}), 4);
   EXPECT_EQ(report_usage({.cpu_count = 8, .workers = 2, .other_threads = 2.8, .other_processes = 0.7}), 3);

@@ -6,6 +6,7 @@
 
 #include "base/sqlstate.h"
 #include "execution/worker_pool.h"
+#include "sql/jobs/jobs.h"
 
 namespace quorate::node {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 constexpr int64_t kMinBlockSize = 32;
 constexpr int64_t kMaxBlockSize = 65'536;
 constexpr int64_t kMaxSmallBlockSize = 512;
+// Gaps between job IDs cost nothing. The last quarter of a block outlasts a reservation after a step in the
+// load. Each statement that waited for one would need a new thread and a new SQLite connection.
+constexpr int64_t kMinJobBlockSize = 8192;
 constexpr Duration kBlockLifetime = std::chrono::seconds(1);
 // How long a superseded range stays usable, and how long one overlap of transactions counts.
 constexpr Duration kConcurrencyWindow = std::chrono::seconds(1);
@@ -154,6 +158,7 @@ void SequenceCache::reserve_range(std::string_view name, Sequence& sequence, boo
   } else {
     sequence.block_size = choose_block_size(sequence.block_size, previous_lifetime, sequence.max_block_size);
   }
+  if (name == sql::kJobSequence) sequence.block_size = std::max(sequence.block_size, kMinJobBlockSize);
   const int64_t count = sequence.block_size;
   lock.unlock();
   submit_reservation_(

@@ -6,6 +6,9 @@
 
 namespace quorate::sql {
 
+// The counter of job IDs.
+inline constexpr std::string_view kJobSequence = "job";
+
 // Registers enqueue, enqueue_unique, job_state, retry_job and delete_job.
 void register_job_functions(TransactionContext& context);
 
