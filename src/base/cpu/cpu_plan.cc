@@ -28,7 +28,7 @@ constexpr size_t kMinReservedCountToLend = 3;
 constexpr double kMaxLenderUsage = 0.15;
 constexpr double kWorkerUsageMargin = 0.25;
 // In a surge, the front end's usage is over these multiples of its mean, of the workers' usage, and of the
-// number of CPUs that are never reserved. Single commands stay below the second at any rate.
+// number of CPUs that are never reserved. Pipelined commands stay below the second at any rate.
 constexpr double kSurgeGrowth = 2;
 constexpr double kSurgeWorkerRatio = 0.6;
 constexpr double kSurgeSharedCpuLoad = 0.35;
@@ -78,12 +78,8 @@ size_t CpuPlan::count_reserved_cpus(const Usage& usage, TimePoint now) {
   } else if (excess_usage < 0 && own_usage_ > kMinOwnUsage && now >= shared_until_) {
     owns_cpus_ = true;
   }
-<<<<<<< HEAD
-  if (detect_front_end_surge(usage, now) || !owns_cpus_ || usage.cpu_count < kMinCpuCount) return 0;
-=======
   owns_cpus_ &= usage.cpu_count >= kMinCpuCount;
-  if (!owns_cpus_) return 0;
->>>>>>> main
+  if (detect_front_end_surge(usage, now) || !owns_cpus_) return 0;
   // The kernel's work for the disk and the network runs on the shared CPUs too.
   const double shared_demand = other_thread_demand_ + std::max(other_process_usage_, 0.0);
   const size_t shared_count = std::clamp(static_cast<size_t>(std::ceil(shared_demand / kMaxSharedCpuLoad)),
