@@ -104,6 +104,7 @@ The last two have read what the winner changes, so no serial order admits them.
 - **A waiter missed what the holder of an advisory lock had written on another connection,** as Flyway does. Every release of an advisory lock now counts as a write.
 - **`SKIP LOCKED` replayed a block that had written,** so a loop of them took 1.5, 2.7 and 4.4 ms a row in its first, second and third 200 rows. A query that has not written runs again in place.
 - **A lost session lock seemed confirmed** by a `COMMIT` without a write, and by an unlock that only lowered its count. Neither released anything, so neither asked the master. Both now do.
+- **A trial execution took an advisory lock** that a default asked for, and the session kept it although the statement then gave 0A000. A trial now records only implicit locks.
 - **`COPY` of a query and `CREATE TABLE AS` ignored a locking clause.** Only a statement that the classifier marks gets a probe.
 
 ## A row's identity

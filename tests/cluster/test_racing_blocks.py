@@ -116,6 +116,14 @@ def test_trial_execution_consumes_no_key(connection, tags):
             assert connection.execute(query, [str(number)]).fetchone() == (number,)
 
 
+def test_trial_execution_takes_no_advisory_lock(connection, unique_name):
+    connection.execute(f"""CREATE TABLE {unique_name} (name TEXT UNIQUE,
+                                                       is_locked BOOLEAN DEFAULT pg_try_advisory_lock(9))""")
+    with expect_sqlstate("0A000"), connection.transaction():
+        connection.execute(f"INSERT INTO {unique_name} (name) VALUES ('a')")
+    assert count_locks(connection) == 0
+
+
 @pytest.mark.parametrize("statement, lock_count", [
     ("INSERT INTO {} (name) VALUES ('a'), ('b'), (NULL)", 2),
     ("INSERT INTO {} (name) VALUES ('a') ON CONFLICT (owner, name) DO UPDATE SET use_count = 2", 0),

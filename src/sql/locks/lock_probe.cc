@@ -72,6 +72,8 @@ bool LockProbe::count_changed_row() {
 }
 
 void LockProbe::add_call(Call call) {
+  // Such a call comes from a default or a function, for which the real execution takes no lock.
+  if (options_.is_trial && call.wait != LockWait::kImplicit) return;
   if (calls_.size() >= kMaxConnectionLockCount) {
     throw SqlException(
         Error{.sqlstate = sqlstate::kProgramLimitExceeded,
