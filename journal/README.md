@@ -108,6 +108,8 @@ Each file here records one design decision: the problem, the options that were t
 ## Schema and catalog
 
 - [catalog](catalog.md): the stored catalog.
+- [untried-tools](untried-tools.md): what further ORMs and drivers needed, such as table locks, index methods and writes to views.
+- [restored-sources](restored-sources.md): dumps of the definitions of earlier releases.
 - [create-table-as](create-table-as.md): the column types of `CREATE TABLE … AS`.
 - [key-options](key-options.md): deferrable unique keys, and `NULLS NOT DISTINCT`.
 - [temporary-tables](temporary-tables.md): temporary tables and the search path.

@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/object_names.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/catalog/sql_function.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/signatures/overloads.h"
@@ -29,12 +30,17 @@ struct Projection {
   bool has_condition = false;
 };
 
-bool changes_row_count(std::string_view item) {
-  return has_token(item, [](const Token& token, const Token& next) {
-    const std::string name = to_lower(token.text);
-    return token.is("OVER") || (next.is("(") && (has_signature_trait(name, kAggregate) ||
-                                                 has_signature_trait(name, kReturnsRows)));
-  });
+bool changes_row_count(std::string_view item, Schema& schema) {
+  std::set<std::string> set_functions;
+  for (const CatalogEntry& function : schema.list_catalog_entries(0, ObjectKind::kFunction)) {
+    if (parse_sql_function(function).returns_set)
+      set_functions.insert(to_lower(split_stored_name(schema, function.name).name));
+  }
+  return calls_any(item, set_functions) || has_token(item, [](const Token& token, const Token& next) {
+           const std::string name = to_lower(unquote_token(token));
+           return token.is("OVER") || (next.is("(") && (has_signature_trait(name, kAggregate) ||
+                                                        has_signature_trait(name, kReturnsRows)));
+         });
 }
 
 void add_item(const TokenCursor& cursor, TokenRange range, const Projection& source, Projection& result) {
@@ -58,8 +64,10 @@ std::optional<Projection> read_projection(TokenCursor& cursor, Schema& schema, i
   std::vector<TokenRange> items;
   do {
     items.push_back(skip_terms_until(cursor, {",", "FROM"}));
-    if (items.back().is_empty() || changes_row_count(cursor.get_text(items.back()))) return std::nullopt;
+    if (items.back().is_empty()) return std::nullopt;
   } while (cursor.accept_token(","));
+  if (changes_row_count(cursor.get_text({items.front().begin, items.back().end}), schema))
+    return std::nullopt;
   if (!cursor.accept_token("FROM") || cursor.get_token(cursor.get_index() - 2).is("DISTINCT"))
     return std::nullopt;
   const bool is_subquery = cursor.accept_token("(");
@@ -109,6 +117,7 @@ class ViewWriteLowering {
         alias_(quote_identifier(write.target.get_visible_name())) {}
 
   std::vector<SourceEdit> list_edits() {
+    if (!write_.merge_clauses.empty()) refuse_write("by MERGE");
     check_names();
     const TableReference& target = write_.target;
     std::string text = fmt::format("{} AS {}", format_name(*projection_.table), alias_);
@@ -138,8 +147,13 @@ class ViewWriteLowering {
   // The statement keeps its names, which must mean the same in the table.
   void check_names() const {
     std::vector<std::string> targets = write_.columns;
-    for (const Assignment& assignment : write_.assignments)
+    for (const Assignment& assignment : write_.assignments) {
       std::ranges::copy(assignment.columns, std::back_inserter(targets));
+      // PostgreSQL assigns NULL, not the table's default.
+      if (assignment.value.kind == ExpressionKind::kDefault ||
+          std::ranges::count(assignment.value.operands, ExpressionKind::kDefault, &Expression::kind) != 0)
+        refuse_write("that assigns DEFAULT");
+    }
     for (const std::string& name : targets) {
       if (find_by_name(projection_.columns, name) == nullptr)
         throw SqlException(sqlstate::kUndefinedColumn,

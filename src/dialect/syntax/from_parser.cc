@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/syntax/lowering.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
@@ -91,6 +92,11 @@ TableReference Parser::parse_table_reference(size_t& table_count) {
                              (cursor_.peek_token(2).is_any({"(", "."}) || cursor_.peek_token(1).is("ROWS"));
   table.is_lateral = (cursor_.peek_token(1).is("(") || precedes_call) && cursor_.accept_token("LATERAL");
   if (table.is_lateral) rewriter_.replace_token(cursor_.get_index() - 1, "");
+  // psql reads this view as a function.
+  if (const uint32_t index = cursor_.get_index() + (cursor_.peek_token(1).is(".") ? 2 : 0);
+      cursor_.get_token(index).is("pg_available_extensions") && cursor_.get_token(index + 1).is("(") &&
+      cursor_.get_token(index + 2).is(")"))
+    restart_translation(cursor_, {{{index, index + 3}, "pg_available_extensions"}});
   if (is_at_subquery()) {
     table.query = parse_subquery();
   } else if (cursor_.accept_token("(")) {

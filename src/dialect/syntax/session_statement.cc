@@ -6,6 +6,7 @@
 #include <array>
 
 #include "dialect/syntax/ascii.h"
+#include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_lock.h"
 #include "dialect/types/time_zone.h"
@@ -156,7 +157,7 @@ bool parse_set(TokenCursor& cursor, ParsedStatement& statement) {
     const auto read_item = [&] {
       const bool keeps_quotes =
           setting.name == "search_path" && cursor.peek_token().kind == TokenKind::kQuotedIdentifier;
-      return keeps_quotes ? std::string(cursor.read_token().text) : read_setting_item(cursor);
+      return keeps_quotes ? format_identifier(unquote_token(cursor.read_token())) : read_setting_item(cursor);
     };
     setting.value = read_item();
     while (cursor.accept_token(",")) *setting.value += ", " + read_item();

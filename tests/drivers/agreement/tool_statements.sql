@@ -12,6 +12,8 @@ SELECT relname, reltype > 0 FROM pg_class WHERE relname IN ('users', 'users_pkey
 SELECT pg_index_column_has_property('users_pkey', 1, p) FROM unnest('{asc,desc,nulls_last}'::text[]) p;
 SELECT pg_sleep(0.001)::text, pg_sleep(NULL)::text;
 SET LOCAL work_mem = '64MB'; SET LOCAL enable_seqscan = off; SET LOCAL synchronous_commit = off; SET LOCAL ROLE 'admin'; RESET ROLE; SET SESSION AUTHORIZATION DEFAULT; SHOW work_mem;
+SET LOCAL search_path TO "public", "$user", "Other"; SHOW search_path;
+SELECT e.name::text FROM pg_catalog.pg_available_extensions() e (name, version, comment) WHERE name = 'pg_trgm';
 -- expect: error
 CREATE UNIQUE INDEX ON users USING hash (email);
 DO $$BEGIN IF EXISTS (SELECT FROM users) THEN RAISE EXCEPTION '% users', (SELECT count(*) FROM users);END IF;END$$;
