@@ -21,7 +21,7 @@ Each one's text from `pg_views` then ran on PostgreSQL 18, on a dump of the tabl
 | text | equal rows and types | refused by PostgreSQL | other types | other rows |
 | --- | --- | --- | --- | --- |
 | the translation | 220 | 650 | 69 | 9 |
-| RESULT
+| restored | 729 | 219 | 0 | 0 |
 
 The silent differences of the first row were a surprise: the known issue spoke only of errors. `x'61'` is a bit string in PostgreSQL, and `REAL` has 32 bits.
 
