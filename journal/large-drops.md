@@ -23,7 +23,9 @@ A follower installs in order, so each step's reads delay its votes. Each step no
 
 The plan was that the master walks and logs the page numbers. That would spare the followers the reads, but a node of another layout could not use the numbers, and a wrong list would corrupt all nodes alike.
 
-A page that is damaged on every node stops the freeing there, and of all later garbage.
+A page that was damaged on every node used to stop the freeing there, and that of all later garbage, although dropping the table is the natural answer to such damage. Each step now lists the pages that the master has failed to repair,
+and the walk frees those without reading them. Only their children or overflow pages are lost. On a node of another layout the numbers mean other pages, which can only leak space too.
+Moving the tree to the end of the queue was rejected: the damage would stay in use, and keep failing every backup.
 
 ## ANALYZE
 

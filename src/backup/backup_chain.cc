@@ -46,7 +46,8 @@ void BackupChain::write_state(const fs::path& output_directory) const {
   for (const auto& [directory, manifest] : std::span(backups_).subspan(1)) {
     report_step("applying {}, up to index {}", directory.string(), manifest.position.index);
     check_backup_files(directory, manifest, next_directory);
-    node::complete_state_delta(get_posix_file_system(), next_directory, output_directory);
+    node::complete_state_delta(get_posix_file_system(), next_directory, output_directory,
+                               /*max_journal_bytes=*/0);
     // A crash must always leave `output_directory`, which marks an interrupted restore.
     for (const std::string& name : get_posix_file_system().list_directory(output_directory))
       fs::remove_all(output_directory / name);

@@ -1,5 +1,6 @@
 #include "backup/manifest.h"
 
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <bit>
@@ -75,9 +76,16 @@ void verify_pages(const fs::path& pages_directory) {
     }
   }
   fs::remove(pages_directory / storage::kJournalFileName);
+}
+
+// SQLite reads one page at a time, in the order of the trees. That takes a day for 2 TB, so this check needs
+// a file that read_backup_file has left in the operating system's cache.
+void check_trees(const fs::path& directory) {
+  const uint64_t max_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 2;
+  if (fs::file_size(directory / execution::kPagesDirectoryName / storage::kDatabaseFileName) > max_bytes)
+    return report_step("skipping the check of the b-trees, since the database exceeds half of the memory");
   // The checksums are valid, so the node holds the same pages, and a backup of them is better than none.
-  if (const auto damage =
-          open_checkpoint(pages_directory.parent_path()).find_damage(/*checks_indexes=*/false))
+  if (const auto damage = open_checkpoint(directory).find_damage(/*checks_indexes=*/false))
     report_step("warning: the database is inconsistent, and so is its backup: {}", *damage);
 }
 
@@ -111,6 +119,7 @@ Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::p
     }
     file_system.flush_directory(directory / subdirectory);
   }
+  if (!is_incremental) check_trees(directory);
   write_checked_file(file_system, directory / kManifestName, kBackupFormatVersion, encode(manifest));
   return manifest;
 }

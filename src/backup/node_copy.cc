@@ -75,7 +75,7 @@ NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, std::filesystem
 }
 
 void NodeCopy::copy_state() {
-  retry_transfer(source_.name, [&] { return session_client_.open_session(/*discards_session=*/true); });
+  retry_transfer(source_.name, [&] { return session_client_.open_session(); });
   run_transfer([](node::SnapshotReceiver& receiver) { receiver.receive_snapshot(); });
   replica_.emplace(directory_, make_replay_reporter());
 }

@@ -63,17 +63,17 @@ CatchUp::Seconds CatchUp::estimate_replay_time(Index index) const {
                  std::max(replay_rate - commit_rate, replay_rate / kMaxLoadFactor));
 }
 
-Index CatchUp::get_min_current_index() const {
-  const Index commit_index = context_.log.get_cluster_commit_index();
+Index CatchUp::get_min_current_index(Index commit_index) const {
   return commit_index - (commit_index - std::min(commit_index, executed_index_)) / kCurrentLagDivisor;
 }
 
 // Installing a snapshot restarts the node. That cannot stall the
 // cluster if they commit without it, and without any other node that may restart for the same reason.
 bool CatchUp::has_quorum_of_current_peers() const {
+  const Index min_index = get_min_current_index(context_.log.get_cluster_commit_index());
   return Quorum(recovery_.get_memberships()).is_reached([&](NodeId id) {
     const PeerStatus* status = peers_.find_status(id);
-    return status != nullptr && status->is_following && get_applied_index(*status) >= get_min_current_index();
+    return status != nullptr && status->is_following && get_applied_index(*status) >= min_index;
   });
 }
 
@@ -88,10 +88,24 @@ std::optional<NodeId> CatchUp::find_snapshot_source(Index min_index, NodeId pref
     if (id == preferred) return id;
     sources.emplace_back(*peers_.get_round_trip(id), id);
   }
+  if (context_.missing_index) remove_lagging_sources(sources);
   if (sources.empty()) return std::nullopt;
   if (!has_quorum_of_current_peers()) return choose_own_source(sources);
   for (auto& [cost, id] : sources) cost += id == context_.master ? kMasterSourcePenalty : 0ms;
   return std::ranges::min(sources).second;
+}
+
+// A node that was cut off together with this one may be a few entries ahead, and not yet have reported that
+// it needs a snapshot too. Its state would cost a restart, and no log would reach back to that either.
+void CatchUp::remove_lagging_sources(std::vector<std::pair<Duration, NodeId>>& sources) const {
+  const auto get_index = [&](const auto& source) {
+    return get_applied_index(*peers_.find_status(source.second));
+  };
+  // Without a master, no reachable node may have the commits, or ever get them.
+  Index latest_index = context_.master ? context_.log.get_cluster_commit_index() : Index();
+  for (const auto& source : sources) latest_index = std::max(latest_index, get_index(source));
+  const Index min_index = get_min_current_index(latest_index);
+  std::erase_if(sources, [&](const auto& source) { return get_index(source) < min_index; });
 }
 
 // Writes wait for the snapshots, and one source serves its receivers in turn. So the voters of a site take
@@ -120,7 +134,7 @@ std::optional<SnapshotProposal> CatchUp::propose_snapshot() const {
                Seconds(backlog_->execution_time) * kMaxExtrapolation) -
       context_.options.snapshot_overhead;
   if (transfer_time <= Seconds() || !has_quorum_of_current_peers()) return std::nullopt;
-  const Index min_index = get_min_current_index();
+  const Index min_index = get_min_current_index(context_.log.get_cluster_commit_index());
   const std::optional<NodeId> source = find_snapshot_source(min_index);
   if (!source) return std::nullopt;
   return {{*source, min_index, static_cast<uint64_t>(transfer_time.count() * kSnapshotBytesPerSecond)}};

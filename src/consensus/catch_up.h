@@ -44,9 +44,10 @@ class CatchUp {
   };
 
   Seconds estimate_replay_time(Index index) const;
-  Index get_min_current_index() const;
+  Index get_min_current_index(Index commit_index) const;
   bool has_quorum_of_current_peers() const;
   // `sources` have their round trips.
+  void remove_lagging_sources(std::vector<std::pair<Duration, NodeId>>& sources) const;
   NodeId choose_own_source(const std::vector<std::pair<Duration, NodeId>>& sources) const;
 
   const Context& context_;

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/memory/memory_shares.h"
 #include "execution/replica.h"
 #include "node/snapshot/state_delta.h"
 #include "storage/damage_state.h"
@@ -33,6 +34,12 @@ uint64_t get_inode_number(const fs::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) throw StorageError(fmt::format("cannot stat {}", path.string()));
   return status.st_ino;
+}
+
+// The largest delta that goes to the journal, whose index takes about 0.5% of that in memory. The delta's own
+// file takes space until then.
+uint64_t get_max_journaled_bytes(const fs::path& path) {
+  return std::min<uint64_t>(2 * get_memory_shares().limit_bytes, fs::space(path).available / 4);
 }
 
 // A node deletes these subdirectories at times, so it must not adopt another program's.
@@ -254,8 +261,13 @@ void DataDirectory::clear_unconfirmed_copy() const {
 // Returns false if it has discarded the snapshot.
 bool DataDirectory::install_complete_snapshot() const {
   try {
-    if (is_state_delta(path_ / "complete"))
-      complete_state_delta(file_system_, path_ / "complete", get_state_path());
+    if (is_state_delta(path_ / "complete")) {
+      const TimePoint started_at = Clock::now();
+      complete_state_delta(file_system_, path_ / "complete", get_state_path(),
+                           get_max_journaled_bytes(path_));
+      spdlog::info("installed the received changes in {:.1f} s",
+                   std::chrono::duration<double>(Clock::now() - started_at).count());
+    }
   } catch (const CorruptionError& error) {
     spdlog::error("discarding the received changes: {}", error.what());
     // A part of it could pass for a whole state, so it must go in one step.

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "node/step_support.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -26,6 +27,12 @@ ConnectionId get_connection_id(Priority priority) {
 
 // Below those, and above any client's.
 constexpr ConnectionId kFirstDriverConnectionId = uint64_t{1} << 63;
+
+std::vector<storage::PageNumber> list_unreadable_pages() {
+  constexpr size_t kMaxPageCount = 16'384;
+  if (storage::is_repair_possible()) return {};
+  return storage::get_damage().unrepaired_pages.list_pages(0, kMaxPageCount);
+}
 
 }  // namespace
 
@@ -115,7 +122,7 @@ void Maintenance::handle_pending_changes(const sql::PendingChanges& changes) {
   }
   if (!changes.has_garbage)
     return finish_inspection(changes.leases.empty() ? Duration::max() : kInspectionInterval);
-  submit_step(sql::FreeGarbage(), Priority::kLow, [this](const WriteOutcome& outcome) {
+  submit_step(sql::FreeGarbage{list_unreadable_pages()}, Priority::kLow, [this](const WriteOutcome& outcome) {
     finish_inspection(outcome.result.error ? kInspectionInterval : Duration());
   });
 }

@@ -6,9 +6,13 @@
 #include <random>
 
 #include "base/codec.h"
+#include "base/compression.h"
 
 namespace quorate::node {
 namespace {
+
+// A shorter reply does not wait for the compression of longer ones.
+constexpr size_t kMinLargeReplyBytes = 64 * kKiB;
 
 enum class FrameKind : uint8_t { kSnapshotRequest, kReply, kActivityRequest };
 
@@ -27,10 +31,13 @@ uint64_t draw_first_call_id() {
 }  // namespace
 
 RpcEndpoint::RpcEndpoint(boost::asio::io_context& network, transport::Transport& transport,
-                         boost::asio::io_context& server_context, Handler handler, Handler activity_handler)
+                         boost::asio::io_context& server_context,
+                         boost::asio::io_context& compression_context, Handler handler,
+                         Handler activity_handler)
     : network_(network),
       transport_(transport),
       server_context_(server_context),
+      compression_context_(compression_context),
       handlers_{std::move(handler), std::move(activity_handler)},
       last_call_id_(draw_first_call_id()) {}
 
@@ -40,7 +47,8 @@ std::future<std::string> RpcEndpoint::call(NodeId peer, std::string request, Ser
   if (peer == kSelf) {
     boost::asio::post(server_context_,
                       [this, service, request = std::move(request), promise = std::move(promise)]() mutable {
-                        promise.set_value(handlers_.at(static_cast<size_t>(service))(kSelf, request));
+                        const std::string bytes = handlers_.at(static_cast<size_t>(service))(kSelf, request);
+                        promise.set_value(service == Service::kSnapshot ? compress(bytes) : bytes);
                       });
     return reply;
   }
@@ -78,16 +86,23 @@ void RpcEndpoint::serve_request(NodeId peer, Service service, uint64_t call_id, 
   const Handler& handler = handlers_.at(static_cast<size_t>(service));
   if (!handler) return;
   try {
-    const std::string reply = handler(peer, request);
+    std::string reply = handler(peer, request);
     if (reply.empty()) return;
-    SharedBytes message =
-        std::make_shared<const std::string>(encode(Frame{FrameKind::kReply, call_id, reply}));
-    boost::asio::post(network_, [this, peer, message = std::move(message)] {
-      transport_.send(peer, transport::Channel::kSnapshot, message);
+    if (service != Service::kSnapshot) return send_reply(peer, call_id, reply);
+    if (reply.size() < kMinLargeReplyBytes) return send_reply(peer, call_id, compress(reply));
+    boost::asio::post(compression_context_, [this, peer, call_id, reply = std::move(reply)] {
+      send_reply(peer, call_id, compress(reply));
     });
   } catch (const DecodeError& error) {
     spdlog::warn("ignoring a malformed request from a peer: {}", error.what());
   }
+}
+
+void RpcEndpoint::send_reply(NodeId peer, uint64_t call_id, std::string_view reply) {
+  SharedBytes message = std::make_shared<const std::string>(encode(Frame{FrameKind::kReply, call_id, reply}));
+  boost::asio::post(network_, [this, peer, message = std::move(message)] {
+    transport_.send(peer, transport::Channel::kSnapshot, message);
+  });
 }
 
 }  // namespace quorate::node

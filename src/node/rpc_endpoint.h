@@ -18,8 +18,11 @@ class RpcEndpoint {
   // sent.
   using Handler = std::function<std::string(NodeId peer, std::string_view request)>;
 
+  // The replies of kSnapshot are compressed. `compression_context` does that for large ones, which takes
+  // longer than reading their pages.
   RpcEndpoint(boost::asio::io_context& network, transport::Transport& transport,
-              boost::asio::io_context& server_context, Handler handler, Handler activity_handler = {});
+              boost::asio::io_context& server_context, boost::asio::io_context& compression_context,
+              Handler handler, Handler activity_handler = {});
 
   // As the `peer` of call, stands for this node.
   static constexpr NodeId kSelf{};
@@ -31,10 +34,12 @@ class RpcEndpoint {
 
  private:
   void serve_request(NodeId peer, Service service, uint64_t call_id, std::string_view request);
+  void send_reply(NodeId peer, uint64_t call_id, std::string_view reply);
 
   boost::asio::io_context& network_;
   transport::Transport& transport_;
   boost::asio::io_context& server_context_;
+  boost::asio::io_context& compression_context_;
   const std::array<Handler, 2> handlers_;  // By Service. Without one, requests get no reply.
 
   uint64_t last_call_id_;

@@ -12,7 +12,7 @@ RpcHost::RpcHost(const ClusterConfig& config, const NodeConfig& self, RpcEndpoin
                         if (channel == transport::Channel::kSnapshot) rpc_.receive_message(peer, message);
                       },
                   .on_connected = [](NodeId, transport::Channel) {}}),
-      rpc_(network_, transport_, network_, std::move(handler)) {
+      rpc_(network_, transport_, network_, network_, std::move(handler)) {
   transport_.set_peers(config.nodes);
   thread_ = start_thread("network", [this] { network_.run(); });
 }

@@ -73,6 +73,7 @@ class Runtime {
   boost::asio::io_context network_{1};
   boost::asio::io_context disk_{1};
   boost::asio::io_context snapshots_{1};
+  boost::asio::io_context compression_{1};
   TurnScheduler turns_{network_, std::bind_front(&Runtime::run_turn, this)};
   const std::function<void()> request_turn_ = [this] { turns_.request_turn(); };
   boost::asio::steady_timer snapshot_session_timer_{snapshots_};
@@ -119,6 +120,7 @@ class Runtime {
   TimePoint worked_at_;  // When a write, a read or a batch last passed this thread.
 
   std::jthread snapshot_source_thread_;
+  std::jthread compression_thread_;
   std::jthread disk_thread_;
   std::jthread network_thread_;
 };

@@ -5,6 +5,7 @@ import dataclasses
 import os
 import re
 import shutil
+import signal
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -241,24 +242,39 @@ def start_slow_copy(deployment, command, output_path):
     """Starts the nodes and the subcommand, and returns its process once it is receiving pages."""
     deployment.start_nodes()
     deployment.nodes[0].query("CREATE TABLE blobs AS SELECT randomblob(10000000) AS bytes")
+    return start_copy(deployment, command, output_path, "1MiB", "[1-9]")
+
+
+def start_copy(deployment, command, output_path, max_rate, received_mib_pattern):
+    """Returns the subcommand's process once it has reported that many MiB."""
     process = deployment.enter_context(subprocess.Popen(
         [BINARY, command, "--scratch-dir" if command == "verify" else "--output", output_path, "--config",
-         deployment.config_file, "--max-rate", "1MiB"],
+         deployment.config_file, "--max-rate", max_rate],
         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
     deployment.callback(process.kill)
-    assert any(re.search("received [1-9]", line) for line in process.stdout)
+    assert any(re.search(f"received {received_mib_pattern}", line) for line in process.stdout)
     return process
 
 
-def test_backup_survives_a_restart_of_its_source(deploy, tmp_path):
+def test_backup_survives_a_restart_of_its_source_and_keeps_its_pages(deploy, tmp_path):
     deployment = deploy()
     [node] = deployment.nodes
-    process = start_slow_copy(deployment, "backup", tmp_path / "backup")
+    deployment.start_nodes()
+    node.query("CREATE TABLE blobs (id INTEGER PRIMARY KEY, bytes BYTEA)")
+    for number in range(80):
+        node.query(f"INSERT INTO blobs VALUES ({number}, randomblob(1000000))")
+    deployment.restart_nodes_in_turn()
+    # Its progress is saved after 16 MiB.
+    process = start_copy(deployment, "backup", tmp_path / "backup", "10MiB", "(1[89]|[2-9][0-9])")
+    process.send_signal(signal.SIGSTOP)
+    node.query("UPDATE blobs SET bytes = 'changed' WHERE id IN (1, 59); DELETE FROM blobs WHERE id = 2")
     deployment.kill_node(node)
     deployment.start_nodes()
+    process.send_signal(signal.SIGCONT)
     assert "retrying" in process.communicate(timeout=120)[0]
     assert process.returncode == 0
-    query = "SELECT bytes FROM blobs"
+    assert int(re.findall(r"continuing a full copy after its first (\d+) MiB", node.read_log())[0]) >= 16
+    query = "SELECT id, md5(bytes) FROM blobs ORDER BY id"
     assert deploy().start_from_backup(tmp_path / "backup").query(query) == node.query(query)
 
 

@@ -16,6 +16,7 @@ from support.database_file import replace_stored_text
 from support.deployment import run_quorate
 from support.fixtures import run_cluster
 from support.sample_database import write_sample_database
+from support.sql import make_series
 from support.waiting import wait_until
 
 
@@ -97,12 +98,15 @@ def restart_with_other_text(deployment, node, original, replacement):
     wait_until(node.is_healthy, "the node is back")
 
 
-def wait_for_original_note(node):
-    def has_original_note():
-        with contextlib.suppress(psycopg.OperationalError):
-            return node.query("SELECT * FROM notes") == [("note-one",)]
+def try_query(node, query):
+    """Returns None while the node restarts."""
+    with contextlib.suppress(psycopg.OperationalError):
+        return node.query(query)
 
-    wait_until(has_original_note, f"{node.name} has repaired the row")
+
+def wait_for_original_note(node):
+    wait_until(lambda: try_query(node, "SELECT * FROM notes") == [("note-one",)],
+               f"{node.name} has repaired the row")
     assert "overwrote 1 pages" in node.read_log() and "fetching a snapshot" not in node.read_log()
 
 
@@ -117,6 +121,28 @@ def test_node_that_verify_finds_different_repairs_itself(deployment, flags):
     wait_until(node.is_healthy, "the node is back")
     output = deployment.run_command("verify", "--in-place")
     assert re.search(r"44 +request IDs", output) and "a1, b1, c1 have identical pages" in output
+
+
+def test_node_with_too_many_wrong_pages_to_correct_singly_takes_them_in_a_delta(deployment):
+    master, node, _ = deployment.nodes
+    master.query("CREATE TABLE documents (id INTEGER PRIMARY KEY, body TEXT)")
+    for first_id in range(0, 10_000, 1000):  # One page each.
+        master.query(f"""INSERT INTO documents SELECT {first_id} + i, CASE WHEN {first_id} < 5000
+            THEN 'body-' || 'one' ELSE 'other' END || repeat('x', 3000) FROM ({make_series(1000)}) s""")
+    deployment.restart_nodes_in_turn()
+    deployment.stop_node(node)
+    replace_stored_text(node, "body-one", "body-two", expected_count=5000)
+    deployment.start_node(node)
+    wait_until(node.is_healthy, "the node is back")
+    output = deployment.run_command("verify", "--in-place", expected_exit_code=1)
+    assert "node b1 differs in 5000 pages" in output
+    query = "SELECT count(*) FROM documents WHERE body LIKE 'body-one%'"
+    wait_until(lambda: try_query(node, query) == [(5000,)], "b1 has repaired the rows")
+    transfers = re.findall(r"the last attempt copied (\d+) MiB, as a (delta|full copy)", node.read_log())
+    assert transfers and {kind for _, kind in transfers} == {"delta"}
+    assert sum(int(size_mib) for size_mib, _ in transfers) < 25
+    wait_until(node.is_healthy, "the node is back")
+    assert "a1, b1, c1 have identical pages" in deployment.run_command("verify", "--in-place")
 
 
 @pytest.mark.parametrize("node_index", [0, 1])

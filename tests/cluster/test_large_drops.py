@@ -5,7 +5,7 @@ import sqlite3
 
 import pytest
 
-from support.database_file import find_database_file
+from support.database_file import find_database_file, flip_stored_bit
 from support.sql import make_series
 from support.waiting import wait_until
 
@@ -88,6 +88,23 @@ def test_pages_are_freed_across_a_failover(deployment, tmp_path, statement):
         node.query("CREATE TABLE later AS SELECT randomblob(5000000) AS contents")
         assert reader.execute(QUERY).fetchall() == expected_rows
     deployment.run_command("status", "--wait-seconds", 60)
+    check_files(deployment)
+
+
+def test_page_that_is_damaged_on_every_node_is_freed_with_its_table(deployment, tmp_path):
+    master = deployment.nodes[0]
+    master.query("UPDATE documents SET body = 'damaged ' || 'row' || substr(body, 12) WHERE id = 5001")
+    for node in stop_nodes(deployment):
+        flip_stored_bit(find_database_file(node), "damaged row")
+    deployment.start_nodes()
+    master.query("DROP TABLE documents")
+
+    def are_pages_free():
+        with contextlib.suppress(AssertionError):  # A backup fails while the damaged page is in use.
+            return count_used_pages(deployment, tmp_path) < 100
+
+    wait_until(are_pages_free, "the pages are free")
+    deployment.restart_nodes_in_turn()  # Each node's checkpoint then has the page as free.
     check_files(deployment)
 
 

@@ -61,6 +61,26 @@ TEST_F(CatchUpTest, VotersThatWritesWaitForTakeDifferentSources) {
               testing::UnorderedElementsAre(get_node("a1").get_id(), get_node("a2").get_id()));
 }
 
+TEST_F(CatchUpTest, NodeThatIsBehindTheLogTooIsNoSource) {
+  cluster_.emplace(1, kSixVoters);
+  cluster_->environment.options.log_tail_bytes = 0;
+  start_and_settle(kSixVoters);
+  move_mastership("a1");
+  for (const auto& [name, duration] : {std::pair("c1", 300ms), std::pair("c2", 3000ms)}) {
+    cluster_->isolate_nodes(name);
+    cluster_->set_write_load(10ms, 8 * kKiB);
+    cluster_->run_for(duration);
+  }
+  cluster_->set_write_load(0ms);
+  cluster_->run_for(200ms);
+  for (Node* node : cluster_->get_all_nodes()) node->write_checkpoint();
+  get_network().heal_all_links();
+  cluster_->cut_links("c2", "a1 a2 b1 b2");  // So it does not learn that it needs a snapshot.
+  ASSERT_TRUE(cluster_->run_until(
+      [&] { return get_node("c1").get_applied_index() == cluster_->get_commit_index(); }, 20s));
+  EXPECT_EQ(get_node("c1").get_snapshot_count(), 1);
+}
+
 TEST_F(CatchUpTest, SourceIsTheNearestCurrentNodeButNotTheMaster) {
   for (const auto& [names, expected_source] : {std::pair("b1", "b2"), std::pair("b1 b2", "a2")}) {
     fall_behind(names);

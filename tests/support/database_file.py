@@ -1,6 +1,7 @@
 """Changes a stopped node's database file, as docs/formats.md describes it."""
 
 import ctypes
+import re
 from pathlib import Path
 
 from support.cluster import Node
@@ -27,14 +28,15 @@ def flip_stored_bit(path: Path, text: str) -> None:
     path.write_bytes(contents)
 
 
-def replace_stored_text(node: Node, original: str, replacement: str) -> None:
-    """original must occur once, and be as long as replacement. The page keeps a valid checksum."""
+def replace_stored_text(node: Node, original: str, replacement: str, expected_count: int = 1) -> None:
+    """original must occur expected_count times, and be as long as replacement. Checksums stay valid."""
     path = find_database_file(node)
     contents = bytearray(path.read_bytes())
-    assert contents.count(original.encode()) == 1
-    offset = contents.index(original.encode())
-    contents[offset:offset + len(original)] = replacement.encode()
-    page_offset = offset - offset % PAGE_BYTES
-    contents[page_offset + CHECKSUM_OFFSET:page_offset + PAGE_BYTES] = compute_checksum(
-        bytes(contents[page_offset:page_offset + CHECKSUM_OFFSET]))
+    offsets = [match.start() for match in re.finditer(re.escape(original.encode()), contents)]
+    assert len(offsets) == expected_count
+    for offset in offsets:
+        contents[offset:offset + len(original)] = replacement.encode()
+        page_offset = offset - offset % PAGE_BYTES
+        contents[page_offset + CHECKSUM_OFFSET:page_offset + PAGE_BYTES] = compute_checksum(
+            bytes(contents[page_offset:page_offset + CHECKSUM_OFFSET]))
     path.write_bytes(contents)

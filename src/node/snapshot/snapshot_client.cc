@@ -8,10 +8,19 @@
 
 namespace quorate::node {
 
-uint64_t SnapshotClient::open_session(bool discards_session) {
+uint64_t SnapshotClient::open_session() {
   rpc_.abandon_calls(source_);
-  copy_id_ = call_source(snapshot_protocol::Open{discards_session});
+  copy_id_ = call_source(snapshot_protocol::Open{});
   return copy_id_;
+}
+
+snapshot_protocol::ResumeCopy::Reply SnapshotClient::resume_session(
+    std::optional<storage::PartialCopy> partial) {
+  rpc_.abandon_calls(source_);
+  snapshot_protocol::ResumeCopy::Reply session =
+      call_source(snapshot_protocol::ResumeCopy{std::move(partial)});
+  copy_id_ = session.copy_id;
+  return session;
 }
 
 snapshot_protocol::OpenDelta::Reply SnapshotClient::open_delta_session(

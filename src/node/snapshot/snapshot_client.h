@@ -46,8 +46,9 @@ class SnapshotClient {
   void report_needed_log(Index index) const { options_.on_log_needed(index); }
   uint64_t get_received_bytes() const { return received_bytes_; }  // After decompression.
 
-  // Returns the copy ID. Abandons the calls of any earlier attempt.
-  uint64_t open_session(bool discards_session);
+  // These three abandon the calls of any earlier attempt. The first returns the copy ID.
+  uint64_t open_session();
+  snapshot_protocol::ResumeCopy::Reply resume_session(std::optional<storage::PartialCopy> partial);
   snapshot_protocol::OpenDelta::Reply open_delta_session(const snapshot_protocol::OpenDelta& request);
   // Never throws: the source also closes a session that stays idle.
   void close_session();

@@ -19,6 +19,9 @@ constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
 // A transfer that has less does not wait for its source to return.
 constexpr uint64_t kMinAwaitedTransferBytes = 64 * kMiB;
+// A larger one waits for a lost source about as long as it would take another to send that much.
+constexpr uint64_t kResentBytesPerSecond = 200 * kMiB;
+constexpr Duration kMaxLostSourceTimeout = std::chrono::minutes(5);
 constexpr Duration kRetentionInterval = std::chrono::seconds(5);
 constexpr Duration kRestartTurnTimeout = std::chrono::seconds(60);
 constexpr Duration kSpaceReportInterval = std::chrono::seconds(60);
@@ -102,17 +105,22 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
   spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
                get_fetch_reason(request));
   const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
+  TimePoint source_used_at = Clock::now();
   SnapshotTransfer::Options options{.min_index = request.min_index,
                                     .is_stalled = true,
                                     .may_have_diverged = request.has_diverged && !has_failed_on_damage()};
   for (bool has_lost_source = false;;
        std::this_thread::sleep_for(has_lost_source ? Duration() : kRetryDelay)) {
     const bool is_overdue = Clock::now() >= switch_time;
-    const Sources sources = choose_source(request.min_index, is_overdue || !has_much_to_resume())
-                                ? find_sources(request.min_index)
-                                : Sources();
+    const Duration resend_time = std::chrono::seconds(measure_received_bytes() / kResentBytesPerSecond);
+    const bool can_switch =
+        !has_much_to_resume() ||
+        (is_overdue && Clock::now() >= source_used_at + std::min(resend_time, kMaxLostSourceTimeout));
+    const Sources sources =
+        choose_source(request.min_index, can_switch) ? find_sources(request.min_index) : Sources();
     options.accepts_loss = false;
     if (sources.intact) try_transfer(*sources.intact, CopyKinds::kAny, options);
+    if (sources.intact) source_used_at = Clock::now();
     has_lost_source = sources.intact && !is_reachable(*sources.intact);
     restart_if_refusal_is_repaired();
     for (const NodeId source : sources.damaged) try_transfer(source, CopyKinds::kDelta, options);
@@ -257,12 +265,16 @@ bool SnapshotFetcher::is_reachable(NodeId id) {
   return query_core([&](const Core& core) { return core.get_round_trip(id).has_value(); });
 }
 
-bool SnapshotFetcher::has_much_to_resume() const {
+uint64_t SnapshotFetcher::measure_received_bytes() const {
   uint64_t byte_count = 0;
   std::error_code error;  // There may be no transfer.
   for (const auto& entry : fs::recursive_directory_iterator(directory_.get_incoming_path(), error))
     byte_count += entry.is_regular_file() ? entry.file_size() : 0;
-  return byte_count >= kMinAwaitedTransferBytes;
+  return byte_count;
+}
+
+bool SnapshotFetcher::has_much_to_resume() const {
+  return measure_received_bytes() >= kMinAwaitedTransferBytes;
 }
 
 // All writes may be waiting for this node, so another source is better than the timeout of a reply.

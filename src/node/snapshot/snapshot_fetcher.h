@@ -58,6 +58,7 @@ class SnapshotFetcher {
   void install_snapshot(SnapshotClient& client, const storage::CheckpointMetadata& snapshot);
   void discard_transfer();
   bool is_reachable(NodeId id);
+  uint64_t measure_received_bytes() const;
   bool has_much_to_resume() const;
   void check_source(NodeId source);
 

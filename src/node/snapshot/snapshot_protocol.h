@@ -17,10 +17,19 @@
 
 namespace quorate::node::snapshot_protocol {
 
-// Opens a session for a full copy, or finds the one that is open.
+// Opens a new session for a full copy.
 struct Open {
   using Reply = uint64_t;  // The copy ID.
-  bool discards_session = false;
+};
+
+// Finds the open session of a full copy, or opens one. If it can, a new one continues `partial`.
+struct ResumeCopy {
+  struct Reply {
+    uint64_t copy_id = 0;
+    storage::CheckpointMetadata origin;  // See storage::PartialCopy.
+    bool is_new_continuation = false;
+  };
+  std::optional<storage::PartialCopy> partial;
 };
 
 // The state that the receiver of a delta has.
@@ -215,17 +224,18 @@ struct RunOperatorAction {
 };
 
 struct Request {
-  uint64_t copy_id = 0;  // Ignored by Open and OpenDelta.
+  uint64_t copy_id = 0;  // Ignored by the requests that open a session.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
                QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction, OpenDelta, ComparePages,
-               ReadFreePages, DonatePages, FindUnchangedPages, HashState, StartVerification>
+               ReadFreePages, DonatePages, FindUnchangedPages, HashState, StartVerification, ResumeCopy>
       body;
 };
 
 // A peer that has only the backup key may send no others.
-using BackupRequests = boost::mp11::mp_list<Open, OpenDelta, ReadPages, ReadFreePages, ExportRecords,
-                                            ReadRecordFile, Close, Describe, ReadLog, MeasureState,
-                                            QueryDamage, PollReadIndex, HashState, StartVerification>;
+using BackupRequests =
+    boost::mp11::mp_list<Open, ResumeCopy, OpenDelta, ReadPages, ReadFreePages, ExportRecords, ReadRecordFile,
+                         Close, Describe, ReadLog, MeasureState, QueryDamage, PollReadIndex, HashState,
+                         StartVerification>;
 
 // A node answers these even while it replays its log.
 using PageRequests = boost::mp11::mp_list<DonatePages, FindUnchangedPages>;

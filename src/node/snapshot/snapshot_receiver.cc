@@ -13,12 +13,38 @@ namespace {
 namespace fs = std::filesystem;
 namespace protocol = snapshot_protocol;
 
-constexpr size_t kRequestsInFlight = 6;  // Enough for 1 Gbit/s at 40 ms.
 constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(100);
 // If the records took longer, the pages are brought up to date again, so that the log still reaches them.
 constexpr Duration kMaxFinalRoundDuration = std::chrono::seconds(30);
 // On a narrow link every round may take that long.
 constexpr int kMaxRoundCount = 3;
+
+// The outstanding requests of a transfer, oldest first. They cover a round trip at the recent rate, but are
+// few on a narrow link, where other calls wait behind their replies.
+class RequestWindow {
+ public:
+  size_t get_size() const { return replies_.size(); }
+  bool has_room() const { return replies_.size() < std::clamp(arrival_times_.size(), kMinSize, kMaxSize); }
+  void add_request(std::future<std::string> reply) { replies_.push_back(std::move(reply)); }
+  void clear() { replies_.clear(); }
+
+  template <typename Body>
+  typename Body::Reply take_reply(SnapshotClient& client) {
+    typename Body::Reply reply = client.wait_for_reply<Body>(std::move(replies_.front()));
+    replies_.pop_front();
+    arrival_times_.push_back(Clock::now());
+    while (arrival_times_.front() < arrival_times_.back() - kCoveredDuration) arrival_times_.pop_front();
+    return reply;
+  }
+
+ private:
+  static constexpr size_t kMinSize = 6;
+  static constexpr size_t kMaxSize = 16;  // 200 MiB/s at 80 ms.
+  static constexpr Duration kCoveredDuration = std::chrono::milliseconds(250);
+
+  std::deque<std::future<std::string>> replies_;
+  std::deque<TimePoint> arrival_times_;
+};
 
 }  // namespace
 
@@ -27,10 +53,16 @@ storage::CheckpointMetadata SnapshotReceiver::receive_snapshot() {
 }
 
 storage::CheckpointMetadata SnapshotReceiver::receive_snapshot(const Options& options) {
-  const uint64_t copy_id = client_.open_session(/*discards_session=*/false);
+  using storage::DatabaseCopyTarget;
+  const fs::path path = directory_ / execution::kPagesDirectoryName;
+  const uint64_t source_id = client_.get_source().value;
+  const auto [copy_id, origin, is_new_continuation] =
+      client_.resume_session(DatabaseCopyTarget::read_partial_copy(file_system_, path, source_id));
   file_system_.create_directory(directory_);
   fs::remove_all(directory_ / kPageDeltaDirectoryName);
-  storage::DatabaseCopyTarget target(file_system_, directory_ / execution::kPagesDirectoryName, copy_id);
+  if (is_new_continuation) DatabaseCopyTarget::continue_partial_copy(file_system_, path, copy_id);
+  DatabaseCopyTarget target(file_system_, path, copy_id);
+  target.set_origin(source_id, origin);
   return receive_state(target, options);
 }
 
@@ -72,21 +104,20 @@ storage::CheckpointMetadata SnapshotReceiver::receive_state(storage::DatabaseCop
 
 void SnapshotReceiver::receive_page_store() {
   storage::DatabaseCopyTarget target(file_system_, directory_ / execution::kPagesDirectoryName,
-                                     client_.open_session(/*discards_session=*/true));
+                                     client_.open_session());
   while (!target.is_complete()) target.write_chunk(receive_pages(target));
 }
 
 // Returns the last chunk, unwritten.
 storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarget& target) {
-  std::deque<std::future<std::string>> replies;
+  RequestWindow window;
   while (true) {
-    while (replies.size() < kRequestsInFlight) {
-      replies.push_back(client_.send_request(
-          protocol::ReadPages{target.get_next_sequence_number() + replies.size(), min_index_}));
+    while (window.has_room()) {
+      window.add_request(client_.send_request(
+          protocol::ReadPages{target.get_next_sequence_number() + window.get_size(), min_index_}));
     }
     auto [is_in_window, chunk, spooled_index, free_page_bytes] =
-        client_.wait_for_reply<protocol::ReadPages>(std::move(replies.front()));
-    replies.pop_front();
+        window.take_reply<protocol::ReadPages>(client_);
     // The master trims its log up to its own checkpoint, which may be later than the source's.
     client_.report_needed_log(spooled_index.value_or(min_index_));
     if (chunk && chunk->manifest) {
@@ -100,10 +131,10 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
       }
       target.write_chunk(*chunk);
     } else if (is_in_window) {
-      replies.clear();
+      window.clear();
       std::this_thread::sleep_for(kCheckpointPollInterval);
     } else {
-      client_.open_session(/*discards_session=*/true);
+      client_.close_session();
       throw TransferError("the source can no longer resume the transfer");
     }
   }
@@ -116,38 +147,48 @@ void SnapshotReceiver::receive_free_pages(storage::CheckpointManifest& manifest,
 }
 
 void SnapshotReceiver::receive_records(std::optional<Index> index) {
-  const std::vector<protocol::RecordFile> files = client_.call_source(protocol::ExportRecords{index});
+  std::vector<protocol::RecordFile> files = client_.call_source(protocol::ExportRecords{index});
   // RocksDB's data files never change. All others are small, and are received again.
   for (const std::string& name : file_system_.list_directory(get_records_path())) {
     const bool is_current = storage::is_record_data_file(name) &&
                             std::ranges::count(files, name, &protocol::RecordFile::name) > 0;
     if (!is_current) fs::remove(get_records_path() / name);
   }
-  for (const protocol::RecordFile& file : files) {
-    if (!protocol::is_plain_file_name(file.name))
-      throw TransferError("the source named a file outside the snapshot");
-    if (!fs::exists(get_records_path() / file.name)) receive_record_file(file);
-  }
+  if (!std::ranges::all_of(files, protocol::is_plain_file_name, &protocol::RecordFile::name))
+    throw TransferError("the source named a file outside the snapshot");
+  std::erase_if(files, [this](const auto& file) { return fs::exists(get_records_path() / file.name); });
+  receive_record_files(files);
   file_system_.flush_directory(get_records_path());
 }
 
-void SnapshotReceiver::receive_record_file(const protocol::RecordFile& file) {
-  const fs::path partial_path = get_records_path() / (file.name + ".partial");
-  const std::unique_ptr<File> output = file_system_.open_file(partial_path, Caching::kBuffered);
-  std::deque<std::future<std::string>> replies;
-  uint64_t requested_bytes = 0;
-  for (uint64_t offset = 0; offset < file.size_bytes; offset += protocol::kChunkBytes) {
-    for (; replies.size() < kRequestsInFlight && requested_bytes < file.size_bytes;
-         requested_bytes += protocol::kChunkBytes) {
-      replies.push_back(client_.send_request(
-          protocol::ReadRecordFile{file.name, requested_bytes, client_.accepts_damaged_records()}));
+// Most files are small, so the requests run ahead into the later ones.
+void SnapshotReceiver::receive_record_files(std::span<const protocol::RecordFile> files) {
+  RequestWindow window;
+  auto requested_file = files.begin();
+  uint64_t requested_bytes = 0;  // Of that file.
+  const auto send_requests = [&] {
+    while (window.has_room() && requested_file != files.end()) {
+      if (requested_bytes >= requested_file->size_bytes) {
+        ++requested_file;
+        requested_bytes = 0;
+        continue;
+      }
+      window.add_request(client_.send_request(protocol::ReadRecordFile{requested_file->name, requested_bytes,
+                                                                       client_.accepts_damaged_records()}));
+      requested_bytes += protocol::kChunkBytes;
     }
-    output->write_at(offset, client_.wait_for_reply<protocol::ReadRecordFile>(std::move(replies.front())));
-    replies.pop_front();
-    if ((offset + protocol::kChunkBytes) % storage::PageWriter::kMaxUnflushedBytes == 0) output->flush();
+  };
+  for (const protocol::RecordFile& file : files) {
+    const fs::path partial_path = get_records_path() / (file.name + ".partial");
+    const std::unique_ptr<File> output = file_system_.open_file(partial_path, Caching::kBuffered);
+    for (uint64_t offset = 0; offset < file.size_bytes; offset += protocol::kChunkBytes) {
+      send_requests();
+      output->write_at(offset, window.take_reply<protocol::ReadRecordFile>(client_));
+      if ((offset + protocol::kChunkBytes) % storage::PageWriter::kMaxUnflushedBytes == 0) output->flush();
+    }
+    output->flush();
+    file_system_.rename_file(partial_path, get_records_path() / file.name);
   }
-  output->flush();
-  file_system_.rename_file(partial_path, get_records_path() / file.name);
 }
 
 fs::path SnapshotReceiver::get_records_path() const {

@@ -6,7 +6,7 @@ namespace quorate::node {
 
 // Copies a peer's state, or a delta of it, into a directory, in constant memory. Its pages and records are at
 // one checkpoint. A transfer that breaks off resumes where it stopped, also after a restart, if the source is
-// the same.
+// the same. The pages of a full copy also outlast a restart of the source.
 class SnapshotReceiver {
  public:
   struct Options {
@@ -40,7 +40,7 @@ class SnapshotReceiver {
   storage::DatabaseChunk receive_pages(storage::DatabaseCopyTarget& target);
   void receive_free_pages(storage::CheckpointManifest& manifest, uint64_t size_bytes);
   void receive_records(std::optional<Index> index);
-  void receive_record_file(const snapshot_protocol::RecordFile& file);
+  void receive_record_files(std::span<const snapshot_protocol::RecordFile> files);
   std::filesystem::path get_records_path() const;
 
   SnapshotClient& client_;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/compression.h"
 #include "node/format_versions.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_data_file.h"
@@ -46,9 +45,11 @@ bool can_use_summaries(const storage::CheckpointMetadata& own, const storage::Ch
 }  // namespace
 
 SnapshotSource::Session::Session(storage::PageStore& store, fs::path path,
-                                 std::optional<protocol::DeltaBase> base)
-    : pages(store, protocol::kChunkBytes, get_base_index(base), path.string() + ".spool"),
+                                 std::optional<protocol::DeltaBase> base,
+                                 storage::PageNumber last_skipped_page)
+    : pages(store, protocol::kChunkBytes, get_base_index(base), last_skipped_page, path.string() + ".spool"),
       delta_base(std::move(base)),
+      is_continuation(last_skipped_page != 0),
       export_path(std::move(path)) {}
 
 SnapshotSource::Session::~Session() {
@@ -74,7 +75,7 @@ std::string SnapshotSource::answer_request(NodeId peer, std::string_view encoded
         if (!has_consensus_ && !boost::mp11::mp_contains<protocol::PageRequests, Body>::value) return {};
         const bool is_allowed = boost::mp11::mp_contains<protocol::BackupRequests, Body>::value ||
                                 !transport::has_only_backup_key(peer);
-        return compress(encode(is_allowed ? answer_peer(peer, request.copy_id, body) : std::nullopt));
+        return encode(is_allowed ? answer_peer(peer, request.copy_id, body) : std::nullopt);
       },
       request.body);
 }
@@ -91,18 +92,42 @@ void SnapshotSource::close_idle_sessions() {
 }
 
 SnapshotSource::Session& SnapshotSource::add_session(NodeId peer,
-                                                     const std::optional<protocol::DeltaBase>& delta_base) {
+                                                     const std::optional<protocol::DeltaBase>& delta_base,
+                                                     storage::PageNumber last_skipped_page) {
   sessions_.erase(peer);
   const fs::path export_path = directory_.get_outgoing_path() / std::to_string(peer.value);
-  return sessions_.try_emplace(peer, replica_.get_pages(), export_path, delta_base).first->second;
+  return sessions_.try_emplace(peer, replica_.get_pages(), export_path, delta_base, last_skipped_page)
+      .first->second;
 }
 
-std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open& request) {
-  const auto found = sessions_.find(peer);
-  const bool resumes = !request.discards_session && found != sessions_.end() && !found->second.delta_base;
-  Session& session = resumes ? found->second : add_session(peer, std::nullopt);
-  session.last_used_at = Clock::now();
-  return session.pages.get_copy_id();
+std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open&) {
+  return add_session(peer, std::nullopt).pages.get_copy_id();
+}
+
+std::optional<protocol::ResumeCopy::Reply> SnapshotSource::answer_peer(NodeId peer, uint64_t,
+                                                                       const protocol::ResumeCopy& request) {
+  const std::optional<storage::PartialCopy>& partial = request.partial;
+  const auto make_reply = [](Session& session, bool is_new_continuation) {
+    session.last_used_at = Clock::now();
+    return protocol::ResumeCopy::Reply{session.pages.get_copy_id(), session.pages.get_origin(),
+                                       is_new_continuation};
+  };
+  if (const auto found = sessions_.find(peer); found != sessions_.end() && !found->second.delta_base) {
+    Session& session = found->second;
+    if (partial ? partial->copy_id == session.pages.get_copy_id() : !session.is_continuation)
+      return make_reply(session, /*is_new_continuation=*/false);
+  }
+  if (partial) {
+    // The session comes first, since it gets the pages of every checkpoint that ends after it.
+    Session& session = add_session(peer, std::nullopt, partial->last_page);
+    if (const auto pages = storage::find_outdated_pages(replica_.get_pages().get_file(), *partial)) {
+      session.pages.add_pages(*pages);
+      spdlog::info("continuing a full copy after its first {} MiB",
+                   storage::get_page_offset(partial->last_page + 1) / kMiB);
+      return make_reply(session, /*is_new_continuation=*/true);
+    }
+  }
+  return make_reply(add_session(peer, std::nullopt), /*is_new_continuation=*/false);
 }
 
 std::optional<protocol::OpenDelta::Reply> SnapshotSource::answer_peer(NodeId peer, uint64_t,

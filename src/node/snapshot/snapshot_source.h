@@ -42,19 +42,20 @@ class SnapshotSource {
  private:
   struct Session {
     Session(storage::PageStore& store, std::filesystem::path path,
-            std::optional<snapshot_protocol::DeltaBase> base);
+            std::optional<snapshot_protocol::DeltaBase> base, storage::PageNumber last_skipped_page);
     ~Session();
 
     storage::SpooledCopySource pages;
     // Of a delta. Its `fixed_checkpoint_number` is set only if the pages are compared.
     const std::optional<snapshot_protocol::DeltaBase> delta_base;
+    const bool is_continuation;  // It has skipped the pages of a storage::PartialCopy.
     storage::PageNumber next_compared_page = 1;
     std::optional<storage::CheckpointManifest> last_manifest;  // Has only the number and the free pages.
     const std::filesystem::path export_path;
     std::optional<Index> exported_index;
     bool is_export_damaged = false;
     std::set<std::string> verified_file_names;
-    TimePoint last_used_at;
+    TimePoint last_used_at = Clock::now();
     std::optional<TimePoint> waiting_since;  // For a checkpoint that has not started.
   };
 
@@ -65,7 +66,9 @@ class SnapshotSource {
 
   template <typename Body>
   std::optional<typename Body::Reply> answer_peer(NodeId peer, uint64_t copy_id, const Body& request);
-  std::optional<uint64_t> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::Open& request);
+  std::optional<uint64_t> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::Open&);
+  std::optional<snapshot_protocol::ResumeCopy::Reply> answer_peer(
+      NodeId peer, uint64_t, const snapshot_protocol::ResumeCopy& request);
   std::optional<snapshot_protocol::OpenDelta::Reply> answer_peer(NodeId peer, uint64_t,
                                                                  const snapshot_protocol::OpenDelta& request);
   std::optional<storage::DonatedPages> answer_peer(NodeId, uint64_t,
@@ -95,7 +98,8 @@ class SnapshotSource {
     return true;
   }
   snapshot_protocol::SourceState describe_state() const;
-  Session& add_session(NodeId peer, const std::optional<snapshot_protocol::DeltaBase>& delta_base);
+  Session& add_session(NodeId peer, const std::optional<snapshot_protocol::DeltaBase>& delta_base,
+                       storage::PageNumber last_skipped_page = 0);
   Session* start_delta(NodeId peer, const snapshot_protocol::DeltaBase& base);
   bool has_stalled_checkpoint(Session& session);
   bool export_records(Session& session, const storage::CheckpointMetadata& checkpoint);

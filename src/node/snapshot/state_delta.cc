@@ -40,8 +40,8 @@ bool is_state_delta(const fs::path& directory) {
 }
 
 // The records come first, since that step leaves the base as it is.
-void complete_state_delta(FileSystem& file_system, const fs::path& directory,
-                          const fs::path& base_directory) {
+void complete_state_delta(FileSystem& file_system, const fs::path& directory, const fs::path& base_directory,
+                          uint64_t max_journal_bytes) {
   const fs::path pages_path = directory / execution::kPagesDirectoryName;
   if (!file_system.has_file(pages_path)) {
     const fs::path base_pages_path = base_directory / execution::kPagesDirectoryName;
@@ -49,7 +49,8 @@ void complete_state_delta(FileSystem& file_system, const fs::path& directory,
         storage::read_manifest(file_system, base_pages_path);
     if (!base) throw CorruptionError(fmt::format("{} has no checkpoint", base_pages_path.string()));
     complete_records(directory, base_directory, base->metadata.position.index);
-    storage::apply_page_delta(file_system, directory / kPageDeltaDirectoryName, base_pages_path);
+    storage::apply_page_delta(file_system, directory / kPageDeltaDirectoryName, base_pages_path,
+                              max_journal_bytes);
     move_durably(base_pages_path, pages_path);
   }
   fs::remove_all(directory / kPageDeltaDirectoryName);

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "base/compression.h"
 #include "consensus/log_shape.h"
 #include "node/log_replay.h"
 #include "node/rpc_host.h"
@@ -376,7 +375,7 @@ class DirectoryUpgrade {
   // Only a damaged node serves its pages: an intact one may be migrating them.
   std::string answer_request(std::string_view encoded_request) const {
     const std::string refusal = encode(std::optional<bool>());
-    return compress(std::visit(
+    return std::visit(
         Overloaded{[&](const protocol::FindTail& body) {
                      return encode(std::optional(make_report(body.checkpoint)));
                    },
@@ -389,7 +388,7 @@ class DirectoryUpgrade {
                          protocol::ReadPages::Reply{.chunk = page_reader_.read_chunk(body.sequence_number)}));
                    },
                    [&](const auto&) { return std::string(refusal); }},
-        decode<protocol::Request>(encoded_request).body));
+        decode<protocol::Request>(encoded_request).body);
   }
 
   bool is_other_cluster(const CheckpointMetadata& checkpoint) const {

@@ -176,7 +176,7 @@ void Verifier::report_dissent(const Dissent& dissent, const Dissent& earlier_dis
   if (!outvoted_pages.is_empty()) {
     spdlog::error("this node's data is damaged: {} pages from page {} on differ from those of most nodes",
                   outvoted_pages.get_page_count(), *outvoted_pages.find_at_or_after(0));
-    storage::report_differing_pages(outvoted_pages);
+    unreported_pages_.insert(outvoted_pages);
   }
   if (dissent.has_outvoted_records) {
     storage::report_damage(CorruptionError(
@@ -194,6 +194,7 @@ bool Verifier::keep_outvoted_data(const storage::PageSet& pages, bool includes_r
   const storage::Damage damage = storage::get_damage();
   storage::PageSet new_pages = pages;
   new_pages.erase(damage.differing_pages);
+  new_pages.erase(unreported_pages_);
   const std::filesystem::path pages_path = directory_.get_outgoing_path() / "outvoted_pages";
   const std::filesystem::path records_path = directory_.get_outgoing_path() / "outvoted_records";
   includes_records &= !damage.has_damaged_records;
@@ -224,17 +225,21 @@ bool Verifier::keep_outvoted_data(const storage::PageSet& pages, bool includes_r
   }
 }
 
+// The repair of the reported pages restarts the node, which would forget the other requests.
 void Verifier::run_requested_comparisons() {
   std::vector<StatePart> compared_parts;
-  for (const StatePart& part : requested_parts_.take_all()) {
-    if (std::ranges::count(compared_parts, part) != 0) continue;
-    compared_parts.push_back(part);
-    if (part) {
-      verify_pages(*part, /*asks_all_peers=*/true);
-    } else {
-      verify_part(part, /*asks_all_peers=*/true);
+  for (std::vector<StatePart> parts; !(parts = requested_parts_.take_all()).empty();) {
+    for (const StatePart& part : parts) {
+      if (std::ranges::count(compared_parts, part) != 0) continue;
+      compared_parts.push_back(part);
+      if (part) {
+        verify_pages(*part, /*asks_all_peers=*/true);
+      } else {
+        verify_part(part, /*asks_all_peers=*/true);
+      }
     }
   }
+  if (!unreported_pages_.is_empty()) storage::report_differing_pages(std::exchange(unreported_pages_, {}));
 }
 
 // The request IDs are read twice: for their checksums, and for the comparison.

@@ -49,6 +49,7 @@ class Verifier {
   Index sampled_index_;
   // Whether this node is an unconfirmed copy, and two or more peers have agreed with it throughout this pass.
   bool is_confirming_copy_ = false;
+  storage::PageSet unreported_pages_;  // Are outvoted, and in quarantine.
   Mailbox<snapshot_protocol::StatePart> requested_parts_;
   Wakeup wakeup_;
   std::jthread thread_;

@@ -92,7 +92,7 @@ bool has_garbage(TransactionContext& context) {
          !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", kGarbageTable)).empty();
 }
 
-void free_garbage(TransactionContext& context) {
+void free_garbage(TransactionContext& context, std::span<const PageNumber> unreadable_pages) {
   Connection& connection = context.connection;
   if (!has_garbage(context)) return;
   Value last_id;
@@ -108,7 +108,7 @@ void free_garbage(TransactionContext& context) {
       if (const auto* tree = std::get_if<Blob>(&row[2])) {
         walk = decode<storage::TreeWalk>(tree->bytes);
         for (const PageNumber number :
-             walk.take_pages(connection.get_pages(), kMaxTreePageCount - tree_page_count)) {
+             walk.take_pages(connection.get_pages(), kMaxTreePageCount - tree_page_count, unreadable_pages)) {
           pages.free_page(number);
           ++tree_page_count;
         }

@@ -29,7 +29,8 @@ void drop_hidden_index(TransactionContext& context, const std::string& name);
 void discard_tree(TransactionContext& context, storage::PageNumber root);
 
 bool has_garbage(TransactionContext& context);
-// Takes about a millisecond, beside its reads from disk. The transaction must have no other changes.
-void free_garbage(TransactionContext& context);
+// Takes about a millisecond, beside its reads from disk. The transaction must have no other changes. See
+// storage::TreeWalk::take_pages for `unreadable_pages`.
+void free_garbage(TransactionContext& context, std::span<const storage::PageNumber> unreadable_pages);
 
 }  // namespace quorate::sql

@@ -169,8 +169,8 @@ class StepRunner {
   // Those that only stepped changes have.
   StatementResult operator()(const auto& step) { return make_result(run_change_step(context_, step)); }
 
-  StatementResult operator()(const FreeGarbage&) {
-    free_garbage(context_);
+  StatementResult operator()(const FreeGarbage& step) {
+    free_garbage(context_, step.unreadable_pages);
     return {};
   }
 

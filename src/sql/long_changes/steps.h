@@ -119,7 +119,9 @@ struct AbortChange {
   int64_t lease_id = 0;
 };
 // Frees some of the pages that ended loads have left.
-struct FreeGarbage {};
+struct FreeGarbage {
+  std::vector<uint32_t> unreadable_pages;  // Ascending. No node has them intact.
+};
 // A read. Its result is a PendingChanges.
 struct ListPendingChanges {};
 

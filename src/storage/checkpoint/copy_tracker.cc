@@ -25,17 +25,19 @@ bool CopyTracker::Copy::is_finishing() const {
   return has_passed_end && Clock::now() < last_progress_time + kCopyIdleTimeout;
 }
 
-void CopyTracker::add_copy(uint64_t copy_id, std::optional<Index> delta_base_index) {
+CopyTracker::CheckpointPointer CopyTracker::add_copy(uint64_t copy_id, std::optional<Index> delta_base_index,
+                                                     PageNumber last_skipped_page) {
   const std::scoped_lock lock(mutex_);
   const FileLayout& layout = checkpoint_->layout;
   boost::dynamic_bitset<>& pages = copies_[copy_id].remaining_pages;
   copies_[copy_id].delta_base_index = delta_base_index;
   pages.resize(layout.page_count + 1, !delta_base_index);
-  if (delta_base_index) return;
-  pages.reset(0);
+  if (delta_base_index) return checkpoint_;
+  pages.reset(0, size_t{std::min(last_skipped_page, layout.page_count)} + 1);
   if (kLockBytePage <= layout.page_count) pages.reset(kLockBytePage);
   layout.free_pages.visit_ranges([&](PageRange range) { pages.reset(range.begin, range.end - range.begin); });
   for (const PageNumber trunk : layout.list_trunks()) pages.set(trunk);
+  return checkpoint_;
 }
 
 void CopyTracker::add_pages(uint64_t copy_id, const PageSet& pages) {

@@ -22,8 +22,10 @@ class CopyTracker {
   explicit CopyTracker(CheckpointPointer checkpoint) : checkpoint_(std::move(checkpoint)) {}
 
   // A delta starts with no page. It gets those that checkpoints write after `delta_base_index`, and no
-  // freelist trunk.
-  void add_copy(uint64_t copy_id, std::optional<Index> delta_base_index);
+  // freelist trunk. A full copy starts with the trunks and the pages in use after `last_skipped_page`.
+  // Returns the checkpoint that has them.
+  CheckpointPointer add_copy(uint64_t copy_id, std::optional<Index> delta_base_index,
+                             PageNumber last_skipped_page);
   // Ignores the pages that are not in use. If a later checkpoint uses them, it writes them.
   void add_pages(uint64_t copy_id, const PageSet& pages);
   void remove_copy(uint64_t copy_id);

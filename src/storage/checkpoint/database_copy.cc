@@ -70,11 +70,22 @@ std::vector<PageTrailer> verify_pages(std::string_view pages) {
 
 }  // namespace
 
+// The trailers of the target's pages must stay valid, which they do not if the store has been rolled back.
+std::optional<PageSet> find_outdated_pages(const DatabaseFile& file, const PartialCopy& partial) {
+  const auto checkpoint = file.get_checkpoint();
+  if (!is_page_ancestor(partial.origin, checkpoint->metadata) ||
+      !checkpoint->has_number_in_history(partial.max_checkpoint_number))
+    return std::nullopt;
+  return file.find_pages_written_after(partial.origin.position.index);
+}
+
 DatabaseCopySource::DatabaseCopySource(PageStore& store, size_t max_chunk_bytes,
-                                       std::optional<Index> delta_base_index)
-    : store_(store), copy_id_(make_copy_id()), max_chunk_page_count_(max_chunk_bytes / kPageBytes) {
+                                       std::optional<Index> delta_base_index, PageNumber last_skipped_page)
+    : store_(store),
+      copy_id_(make_copy_id()),
+      max_chunk_page_count_(max_chunk_bytes / kPageBytes),
+      origin_(store.copies_.add_copy(copy_id_, delta_base_index, last_skipped_page)->metadata) {
   QUORATE_CHECK(max_chunk_page_count_ > 0);
-  store_.copies_.add_copy(copy_id_, delta_base_index);
   add_pages(PageSet({{kHeaderPage, kHeaderPage + 1}}));
   store_.update_external_bytes();
 }
@@ -153,11 +164,7 @@ DatabaseCopyTarget::DatabaseCopyTarget(FileSystem& file_system, std::filesystem:
                                        uint64_t copy_id, std::optional<PageDeltaBase> delta_base)
     : file_system_(file_system), directory_(std::move(directory)), delta_base_(std::move(delta_base)) {
   file_system_.create_directory(directory_);
-  if (const auto saved = read_checked_file(file_system_, directory_ / kProgressFileName, /*min_version=*/1,
-                                           kPageStoreFormatVersion);
-      saved && saved->version == kPageStoreFormatVersion) {
-    progress_ = decode<Progress>(saved->contents);
-  }
+  progress_ = read_progress(file_system_, directory_);
   if (file_system_.has_file(directory_ / kManifestFileName)) {
     file_system_.remove_file(directory_ / kManifestFileName);
   }
@@ -173,6 +180,37 @@ DatabaseCopyTarget::DatabaseCopyTarget(FileSystem& file_system, std::filesystem:
   write_progress();
   database_->resize(0);
   database_->flush();
+}
+
+DatabaseCopyTarget::Progress DatabaseCopyTarget::read_progress(FileSystem& file_system,
+                                                               const std::filesystem::path& directory) {
+  const auto saved = read_checked_file(file_system, directory / kProgressFileName, /*min_version=*/1,
+                                       kPageStoreFormatVersion);
+  return saved && saved->version == kPageStoreFormatVersion ? decode<Progress>(saved->contents) : Progress();
+}
+
+std::optional<PartialCopy> DatabaseCopyTarget::read_partial_copy(FileSystem& file_system,
+                                                                 const std::filesystem::path& directory,
+                                                                 uint64_t source_id) {
+  Progress progress = read_progress(file_system, directory);
+  if (!progress.origin || progress.source_id != source_id) return std::nullopt;
+  return {
+      {progress.copy_id, std::move(*progress.origin), progress.last_page, progress.max_checkpoint_number}};
+}
+
+void DatabaseCopyTarget::continue_partial_copy(FileSystem& file_system,
+                                               const std::filesystem::path& directory, uint64_t copy_id) {
+  Progress progress = read_progress(file_system, directory);
+  QUORATE_CHECK(progress.origin.has_value());
+  progress.copy_id = copy_id;
+  progress.next_sequence_number = 0;
+  write_checked_file(file_system, directory / kProgressFileName, kPageStoreFormatVersion, encode(progress));
+}
+
+void DatabaseCopyTarget::set_origin(uint64_t source_id, const CheckpointMetadata& origin) {
+  if (progress_.origin) return;
+  progress_.source_id = source_id;
+  progress_.origin = origin;
 }
 
 bool DatabaseCopyTarget::write_chunk(const DatabaseChunk& chunk) {
@@ -205,6 +243,7 @@ void DatabaseCopyTarget::write_pages(std::string_view pages) {
   }
   for (size_t index = 0; index < trailers.size(); ++index) {
     copy_page(get_page(pages, index), add_page(trailers[index].number));
+    progress_.last_page = std::max(progress_.last_page, trailers[index].number);
   }
   // A delta only appends, so its next chunk cannot overlap these writes.
   if (!delta_base_) writer_->finish();

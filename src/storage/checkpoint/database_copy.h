@@ -9,7 +9,8 @@
 // them; SpooledCopySource sees to that for a slow target.
 //
 // Chunks may be lost, repeated or reordered: the target accepts only the next one, and the source can
-// read any recent one again. A target resumes after its own crash, as long as the source object exists.
+// read any recent one again. A target resumes after its own crash, as long as the source object exists. A new
+// source object of the same store can continue a full copy.
 #pragma once
 
 #include <deque>
@@ -30,19 +31,35 @@ struct DatabaseChunk {
   std::vector<PageNumber> damaged_pages;
 };
 
+// What the target of an unfinished full copy has. Can be encoded with base/codec.h.
+struct PartialCopy {
+  uint64_t copy_id = 0;
+  CheckpointMetadata origin;  // The source's checkpoint when the copy began.
+  // The target has the origin's pages up to this one, in that version or a later one.
+  PageNumber last_page = 0;
+  uint32_t max_checkpoint_number = 0;  // Of those versions.
+};
+
+// Returns the pages that have changed since the origin of `partial`, or nullopt if `file` has
+// another history or no summaries of that time.
+std::optional<PageSet> find_outdated_pages(const DatabaseFile& file, const PartialCopy& partial);
+
 // Not thread-safe. `store` must outlive it.
 class DatabaseCopySource {
  public:
   // How many of the latest chunks can be read again.
   static constexpr size_t kWindowChunkCount = 1024;
 
-  // A delta starts with page 1. See CopyTracker::add_copy.
+  // A delta starts with page 1. See CopyTracker::add_copy. To continue a PartialCopy, pass its last page, and
+  // then add the result of find_outdated_pages.
   explicit DatabaseCopySource(PageStore& store, size_t max_chunk_bytes = kMiB,
-                              std::optional<Index> delta_base_index = std::nullopt);
+                              std::optional<Index> delta_base_index = std::nullopt,
+                              PageNumber last_skipped_page = 0);
   DatabaseCopySource(const DatabaseCopySource&) = delete;
   ~DatabaseCopySource();
 
   uint64_t get_copy_id() const { return copy_id_; }
+  const CheckpointMetadata& get_origin() const { return origin_; }
   void add_pages(const PageSet& pages) { store_.copies_.add_pages(copy_id_, pages); }
   uint64_t get_remaining_bytes() const;
   uint64_t get_next_sequence_number() const { return next_sequence_number_; }
@@ -62,6 +79,7 @@ class DatabaseCopySource {
   PageStore& store_;
   const uint64_t copy_id_;
   const size_t max_chunk_page_count_;
+  const CheckpointMetadata origin_;
   uint64_t next_sequence_number_ = 0;
   std::deque<std::vector<PageRange>> window_;  // The pages of the chunks before the next.
 };
@@ -73,6 +91,16 @@ class DatabaseCopyTarget {
   // `delta_base`, it writes a delta.
   DatabaseCopyTarget(FileSystem& file_system, std::filesystem::path directory, uint64_t copy_id,
                      std::optional<PageDeltaBase> delta_base = std::nullopt);
+
+  // Returns what `directory` has of a full copy from the store `source_id`, if set_origin was called for it.
+  static std::optional<PartialCopy> read_partial_copy(FileSystem& file_system,
+                                                      const std::filesystem::path& directory,
+                                                      uint64_t source_id);
+  // Makes that partial copy the start of the copy `copy_id`, whose source has skipped its pages.
+  static void continue_partial_copy(FileSystem& file_system, const std::filesystem::path& directory,
+                                    uint64_t copy_id);
+  // Call it before the first chunk of a full copy. It has no effect on one that has an origin.
+  void set_origin(uint64_t source_id, const CheckpointMetadata& origin);
 
   uint64_t get_next_sequence_number() const { return progress_.next_sequence_number; }
   // Those whose last version from the source was damaged.
@@ -94,7 +122,12 @@ class DatabaseCopyTarget {
     uint32_t max_checkpoint_number = 0;  // Of the pages written.
     PageNumber delta_page_count = 0;
     std::string damaged_pages;  // A serialized PageSet.
+    uint64_t source_id = 0;
+    std::optional<CheckpointMetadata> origin;
+    PageNumber last_page = 0;  // The highest one written.
   };
+
+  static Progress read_progress(FileSystem& file_system, const std::filesystem::path& directory);
 
   void write_pages(std::string_view pages);
   PageSpan add_page(PageNumber number);

@@ -9,6 +9,7 @@
 #include "base/file_system_features.h"
 #include "base/read_queue.h"
 #include "storage/background_work.h"
+#include "storage/checkpoint/page_reads.h"
 #include "storage/damage_state.h"
 #include "storage/pages/page_format.h"
 
@@ -18,8 +19,6 @@ namespace {
 using IndexEntry = boost::endian::little_uint32_at;
 constexpr size_t kEntriesPerIndexPage = kPageBytes / sizeof(IndexEntry);
 constexpr size_t kPagesPerWriteBackWrite = 4;  // On average, at most.
-// Reading this many unneeded pages takes less time than another read.
-constexpr uint32_t kMaxReadGapPageCount = 16;
 // The file shrinks once it is larger than this, and this many times what its segments need.
 constexpr uint64_t kMinShrunkBytes = 256 * kMiB;
 constexpr uint64_t kMinShrinkFactor = 4;
@@ -44,46 +43,6 @@ uint64_t hash_index(std::span<const AlignedPage> index, uint32_t checkpoint_numb
 
 PageNumber get_page_number(uint64_t offset) {
   return offset / kPageBytes + 1;
-}
-
-// Like File::read_at, but a page with a bad sector reads as zeros, which fail its checksum.
-size_t read_tolerating_bad_sectors(File& file, uint64_t offset, std::span<char> buffer) {
-  try {
-    return file.read_at(offset, buffer);
-  } catch (const CorruptionError&) {
-    std::ranges::fill(buffer, 0);
-  }
-  if (buffer.size() > kPageBytes) {
-    for (size_t done = 0; done < buffer.size(); done += kPageBytes)
-      read_tolerating_bad_sectors(file, offset + done, buffer.subspan(done, kPageBytes));
-  }
-  return buffer.size();
-}
-
-struct PageRead {
-  uint32_t position = 0;  // In pages from the start of the file.
-  PageSpan output;
-};
-
-// Pages with nearby positions share one read. A page past the end of the file reads as zeros.
-void read_scattered_pages(File& file, std::vector<PageRead> reads) {
-  std::ranges::sort(reads, {}, &PageRead::position);
-  const auto is_gap = [](const PageRead& left, const PageRead& right) {
-    return right.position - left.position > kMaxReadGapPageCount;
-  };
-  for (auto first = reads.begin(); first != reads.end();) {
-    const auto last = std::min(std::adjacent_find(first, reads.end(), is_gap), reads.end() - 1);
-    const uint32_t first_position = first->position;
-    const uint64_t offset = uint64_t{first_position} * kPageBytes;
-    if (first == last) {
-      if (file.read_at(offset, first->output) != kPageBytes) std::ranges::fill(first->output, 0);
-      ++first;
-      continue;
-    }
-    std::vector<AlignedPage> pages(last->position - first_position + 1);
-    read_tolerating_bad_sectors(file, offset, get_bytes(pages));
-    for (; first <= last; ++first) copy_page(pages[first->position - first_position].bytes, first->output);
-  }
 }
 
 }  // namespace

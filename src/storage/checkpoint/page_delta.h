@@ -28,11 +28,13 @@ void write_delta_description(FileSystem& file_system, const std::filesystem::pat
 void verify_page_delta(FileSystem& file_system, const std::filesystem::path& delta_directory);
 
 // Brings the page store in `directory`, which no process has open, to the delta's checkpoint. After a crash,
-// call it again before the store is opened.
+// call it again before the store is opened. Up to `max_journal_bytes` of pages go to the
+// journal, and their random writes wait for a WriteBack. More are written in place, and leave the journal
+// empty.
 //
 // Throws CorruptionError if the delta is damaged or does not fit. It checks that before its first write, so
 // the store is then unchanged, or else fails to open because an earlier call was interrupted.
 void apply_page_delta(FileSystem& file_system, const std::filesystem::path& delta_directory,
-                      const std::filesystem::path& directory);
+                      const std::filesystem::path& directory, uint64_t max_journal_bytes);
 
 }  // namespace quorate::storage

@@ -17,10 +17,15 @@ const std::filesystem::path kDeltaDirectory = "/delta";
 // Has the same pages as any other at the same index, and checkpoints at its own times.
 class TestReplica {
  public:
-  explicit TestReplica(uint64_t disk_seed) : disk(disk_seed) { open_store(); }
+  explicit TestReplica(uint64_t disk_seed, WriteBackMode write_back_mode = WriteBackMode::kImmediate)
+      : disk(disk_seed), write_back_mode_(write_back_mode) {
+    open_store();
+  }
 
   void open_store() {
-    store.emplace(disk, PageStoreOptions{kDirectory, 16 * kMiB, nullptr, Duration::zero()});
+    PageStoreOptions options{kDirectory, 16 * kMiB, nullptr, Duration::zero()};
+    options.write_back_mode = write_back_mode_;
+    store.emplace(disk, options);
   }
 
   // Each entry rewrites a few pages. Some also allocate and free.
@@ -67,6 +72,7 @@ class TestReplica {
   PageModel model;
 
  private:
+  const WriteBackMode write_back_mode_;
   uint64_t index_ = 0;
 };
 
@@ -121,7 +127,8 @@ TEST(PageDeltaTest, GivesTheSourcePagesDespitePowerLossDuringTheTransferAndTheIn
     for (uint64_t attempt_count = 0, success_count = 0; success_count < 2; ++attempt_count) {
       receiver.disk.fail_after(random() % (10 + 4 * attempt_count));
       try {
-        apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory);
+        // The free space decides that, so it may change between the attempts.
+        apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory, random() % 3 == 0 ? 0 : kGiB);
         ++success_count;
       } catch (const CorruptionError& error) {
         FAIL() << error.what();
@@ -161,9 +168,38 @@ TEST(PageDeltaTest, IsSmallAndCurrentIfTheSourceCheckpointPrecedesTheBase) {
     while (!target.is_complete())
       target.write_chunk(copy.read_chunk(target.get_next_sequence_number()).value());
 
-    apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory);
+    apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory, kGiB);
     receiver.open_store();
     expect_same_files(source.store->get_file(), receiver.store->get_file());
+  }
+}
+
+TEST(PageDeltaTest, JoinsALongJournalWithoutItsWriteBackUnlessItIsTooLarge) {
+  for (const uint64_t max_journal_bytes : {uint64_t{kGiB}, uint64_t{kMiB}}) {
+    TestReplica source(1);
+    TestReplica receiver(2, WriteBackMode::kDeferred);
+    for (const uint64_t index : {1, 1500}) receiver.write_checkpoint(index);
+    const size_t initial_page_count = receiver.store->get_journaled_file().get_journal_page_count();
+    ASSERT_GT(initial_page_count, 1024);
+    const PageDeltaBase base{receiver.store->get_checkpoint_metadata()};
+    receiver.store.reset();
+    source.write_checkpoint(2500);
+    DatabaseCopySource copy(*source.store, kChunkBytes, Index{1500});
+    copy.add_pages(source.store->get_file().find_pages_written_after(Index{1500}).value());
+    DatabaseCopyTarget target(receiver.disk, kDeltaDirectory, copy.get_copy_id(), base);
+    while (!target.is_complete()) {
+      if (target.get_next_sequence_number() == 100) source.write_checkpoint(3000);
+      target.write_chunk(copy.read_chunk(target.get_next_sequence_number()).value());
+    }
+
+    apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory, max_journal_bytes);
+    receiver.open_store();
+    const size_t page_count = receiver.store->get_journaled_file().get_journal_page_count();
+    EXPECT_TRUE(max_journal_bytes == kGiB ? page_count > initial_page_count : page_count == 0) << page_count;
+    expect_same_files(source.store->get_file(), receiver.store->get_file());
+    receiver.store.reset();
+    DatabaseFile settled_file(receiver.disk, kDirectory);
+    expect_same_files(source.store->get_file(), settled_file);
   }
 }
 
@@ -185,11 +221,71 @@ TEST(PageDeltaTest, DamagedOrUnfittingDeltaChangesNothing) {
     if (receiver_index == 20)
       receiver.disk.corrupt_byte(kDeltaDirectory / kDeltaPagesFileName, 5 * kPageBytes);
 
-    EXPECT_THROW(apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory), CorruptionError);
+    for (const uint64_t max_journal_bytes : {uint64_t{0}, uint64_t{kGiB}}) {
+      EXPECT_THROW(apply_page_delta(receiver.disk, kDeltaDirectory, kDirectory, max_journal_bytes),
+                   CorruptionError);
+    }
     receiver.open_store();
     EXPECT_EQ(read_model(*receiver.store, receiver.store->open_committed_snapshot(), receiver.model),
               receiver.model);
   }
+}
+
+TEST(PartialCopyTest, IsContinuedAfterRestartsOfTheSourceAndPowerLossOfTheTarget) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    TestReplica source(seed);
+    SimulatedFileSystem disk(seed + 1000);
+    uint64_t index = 1 + random() % 100;
+    source.write_checkpoints_through(index, random);
+    size_t chunk_count = 0;
+    size_t attempt_count = 0;
+    for (bool is_complete = false; !is_complete; ++attempt_count) {
+      source.write_checkpoint(index += 1 + random() % 3);
+      source.open_store();
+      const auto partial = DatabaseCopyTarget::read_partial_copy(disk, kDirectory, 7);
+      EXPECT_FALSE(DatabaseCopyTarget::read_partial_copy(disk, kDirectory, 8));
+      DatabaseCopySource copy(*source.store, kChunkBytes, std::nullopt, partial ? partial->last_page : 0);
+      if (partial) copy.add_pages(find_outdated_pages(source.store->get_file(), *partial).value());
+      disk.fail_after(random() % 400);
+      try {
+        if (partial) DatabaseCopyTarget::continue_partial_copy(disk, kDirectory, copy.get_copy_id());
+        DatabaseCopyTarget target(disk, kDirectory, copy.get_copy_id());
+        target.set_origin(7, copy.get_origin());
+        for (; !target.is_complete(); ++chunk_count) {
+          if (random() % 60 == 0) source.write_checkpoint(index += 3);
+          target.write_chunk(copy.read_chunk(target.get_next_sequence_number()).value());
+        }
+        is_complete = true;
+      } catch (const StorageError&) {
+        disk.stop_failing();
+      }
+      disk.lose_power();
+    }
+    DatabaseFile file(disk, kDirectory);
+    expect_same_files(source.store->get_file(), file);
+    // The file has about 200 chunks.
+    EXPECT_LT(chunk_count, 220 + 35 * attempt_count);
+  }
+}
+
+TEST(PartialCopyTest, IsNotContinuedByAnEarlierOrRolledBackStore) {
+  TestReplica source(1);
+  source.write_checkpoint(10);
+  const auto checkpoint = source.store->get_file().get_checkpoint();
+  const PartialCopy partial{1, checkpoint->metadata, 100, checkpoint->number};
+  EXPECT_TRUE(find_outdated_pages(source.store->get_file(), partial));
+  PartialCopy later_partial = partial;
+  later_partial.origin.position.index = Index{11};
+  EXPECT_FALSE(find_outdated_pages(source.store->get_file(), later_partial));
+
+  // As if the target had a page of the next checkpoint, which the source then lost.
+  source.open_store();
+  source.write_checkpoint(20);
+  later_partial.max_checkpoint_number = checkpoint->number + 1;
+  EXPECT_TRUE(find_outdated_pages(source.store->get_file(), partial));
+  EXPECT_FALSE(find_outdated_pages(source.store->get_file(), later_partial));
 }
 
 TEST(PageExchangeTest, GivesExactlyThePagesThatAreEqualInBothCheckpoints) {

@@ -17,8 +17,11 @@ constexpr uint64_t kMaxSpooledBytesPerFileByte = 2;
 }  // namespace
 
 SpooledCopySource::SpooledCopySource(PageStore& store, size_t max_chunk_bytes,
-                                     std::optional<Index> delta_base_index, fs::path spool_path)
-    : store_(store), live_(store, max_chunk_bytes, delta_base_index), spool_path_(std::move(spool_path)) {}
+                                     std::optional<Index> delta_base_index, PageNumber last_skipped_page,
+                                     fs::path spool_path)
+    : store_(store),
+      live_(store, max_chunk_bytes, delta_base_index, last_skipped_page),
+      spool_path_(std::move(spool_path)) {}
 
 SpooledCopySource::~SpooledCopySource() {
   std::error_code ignored;

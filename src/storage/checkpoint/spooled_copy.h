@@ -15,10 +15,11 @@ class SpooledCopySource {
 
   // `spool_path` is created when needed, and removed by the destructor.
   SpooledCopySource(PageStore& store, size_t max_chunk_bytes, std::optional<Index> delta_base_index,
-                    std::filesystem::path spool_path);
+                    PageNumber last_skipped_page, std::filesystem::path spool_path);
   ~SpooledCopySource();
 
   uint64_t get_copy_id() const { return live_.get_copy_id(); }
+  const CheckpointMetadata& get_origin() const { return live_.get_origin(); }
   bool can_read_chunk(uint64_t sequence_number) const;
   std::optional<DatabaseChunk> read_chunk(uint64_t sequence_number, EndCondition can_end);
   void add_pages(const PageSet& pages);

@@ -1,5 +1,7 @@
 #include "storage/pages/tree_walk.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "storage/loading/page_loader.h"
 
@@ -10,7 +12,9 @@ constexpr size_t kMaxDepth = 20;  // As in SQLite. Only a cycle is deeper.
 // Only the page before it names an overflow page, so they cannot be loaded ahead.
 constexpr size_t kOverflowPageWeight = 8;
 
-std::vector<PageReference> read_links(PageTransaction& transaction, PageReference reference) {
+std::vector<PageReference> read_links(PageTransaction& transaction, PageReference reference,
+                                      std::span<const PageNumber> unreadable_pages) {
+  if (std::ranges::binary_search(unreadable_pages, reference.number)) return {};
   PageBytes page;
   transaction.read_page(reference.number, page);
   try {
@@ -22,11 +26,13 @@ std::vector<PageReference> read_links(PageTransaction& transaction, PageReferenc
 
 }  // namespace
 
-std::vector<PageNumber> TreeWalk::take_pages(PageTransaction& transaction, size_t max_count) {
+std::vector<PageNumber> TreeWalk::take_pages(PageTransaction& transaction, size_t max_count,
+                                             std::span<const PageNumber> unreadable_pages) {
   std::vector<PageNumber> numbers;
   std::vector<std::vector<PageReference>> links;  // Of the first pages of `path`.
   for (size_t weight = 0; !path.empty() && weight < max_count;) {
-    while (links.size() < path.size()) links.push_back(read_links(transaction, path[links.size()].page));
+    while (links.size() < path.size())
+      links.push_back(read_links(transaction, path[links.size()].page, unreadable_pages));
     Level& level = path.back();
     const std::vector<PageReference>& children = links.back();
     if (!level.page.is_overflow && level.link_index < children.size() && path.size() <= kMaxDepth) {
