@@ -268,6 +268,7 @@ def test_backup_survives_a_restart_of_its_source_and_keeps_its_pages(deploy, tmp
     process = start_copy(deployment, "backup", tmp_path / "backup", "10MiB", "(1[89]|[2-9][0-9])")
     process.send_signal(signal.SIGSTOP)
     node.query("UPDATE blobs SET bytes = 'changed' WHERE id IN (1, 59); DELETE FROM blobs WHERE id = 2")
+    deployment.restart_nodes_in_turn()  # The copy cannot end before this checkpoint.
     deployment.kill_node(node)
     deployment.start_nodes()
     process.send_signal(signal.SIGCONT)
