@@ -48,11 +48,25 @@ A base file with the differences in the manifest costs what has changed, whereve
 
 Overwriting pages as they arrive would leave no usable copy after a failure. A sparse file at the pages' own offsets would be exploded by whatever copies a backup. So a delta is a sequence of pages, applied from its end at the next start.
 
+That start first overwrote the pages in place, at 85 MiB/s and after the write-back of the whole journal. It now [commits them as a checkpoint](bugs/writes-wait-for-snapshots.md#the-last-gap), unless the delta is too large for the journal.
+
 A delta fits any checkpoint between its base and its result. A node that keeps running may pass the result, so it suspends its checkpoints at the end of the transfer, and asks for one more round if it has.
 
 The source's checkpoint can be older than the base. Its next one then has many pages that the receiver has, 75% of a test's database, so the copy skips the writes up to the base. My first version of that filter also skipped
 page 1, which the copy had already read in its older version, and a restore lost an index. The seeded test had never put the source behind the base. Two cluster tests found it. A third showed that the source dropped
 a requested page that lay past the end of its older checkpoint.
+
+## Continuing a full copy
+
+A copy of 2 TB takes hours, and began again if its source restarted, since the source's bitmap of the remaining pages was in memory.
+
+| option | verdict |
+| --- | --- |
+| Store that bitmap | 64 MB to write for each copy and checkpoint. |
+| Let any node continue the copy | The received pages carry the first source's checkpoint numbers, which another node's manifest would reject. |
+| The receiver keeps the source's first checkpoint and its own highest page | Chosen. The first pass ascends, so the source owes the later pages, and those that its summaries list since that checkpoint. |
+
+A receiver waits for a lost source about as long as another would need to send the same again, but at most 5 minutes.
 
 ## Records
 
@@ -126,6 +140,20 @@ At first, no delta of the computed 2 TB ended: it moved about 22 MiB/s, also on 
 The calculation for 2 TB takes the burst's changes as 45 MiB/s, from the growth of the journal, so a transfer gains about 55 MiB/s.
 On an idle machine with 24,000 stored users, emulated sites and 40,000 a second, the full backup took about 155 s, and `verify --in-place` and its repair had not ended after 130 s. That run had neither of the last two changes.
 
+Neither was a hang. A full backup ended with SQLite's `quick_check`, which reads one page at a time, of a file that had been written with direct I/O and so was not cached: by calculation 100 s for 4 GB, and most of a day for 2 TB.
+It now follows the hashing of the file, which fills the cache, and is skipped if the file cannot fit there. And `verify --in-place` under the burst does about 120 MiB/s even in tmpfs, since each step of 32 MiB waits for a common index.
+
+The same 24,000 users then ran on three nodes in tmpfs, with emulated sites, on a machine with a load average of 100. The data grew from 4.3 to about 7 GiB, and the cluster held 40,000 commands a second in every phase. One run, which a time limit of 330 s ended after the check of all answers, in the last comparison of the hashes:
+
+| step | time | moved |
+| --- | --- | --- |
+| a full backup | 35 s | 4.3 GiB |
+| a damaged page | 19 ms | one page |
+| a wrong row that a write meets | 9 s | 56 KiB |
+| `verify --in-place`, and the repair of the wrong row that it finds | 49 s, and 12 s | 8 KiB |
+| the catch-up after 30 s, with a SIGKILL during the delta | 43 s: 12 for the node's own log, 7 for the transfer, 3 for the installation, 15 for the replay | 1,246 MiB |
+| two incremental backups | 13 s, and 49 s. I did not find why the second was slower. | 2.4 and 2.5 GiB |
+
 ## What remains
 
 - No run on a disk has taken the whole scenario at 40,000 a second.
@@ -134,6 +162,6 @@ On an idle machine with 24,000 stored users, emulated sites and 40,000 a second,
 - Damaged or diverged records cost a copy of all request IDs, and space for it. Sending the index range of the damaged file would avoid that.
 - A damaged page 1 at start, or a sector that stays unreadable, costs a full copy.
 - A backup whose base no node has summaries for is full. Comparing hashes would need a reader of the whole chain.
-- A full copy whose source restarts begins again.
+- A delta whose source restarts begins again, and so do the records of a full copy.
 - Power loss is simulated only for the pages' part of a delta. The records' part uses RocksDB and hard links, and is tested with SIGKILL.
 - Free runs do not become holes.

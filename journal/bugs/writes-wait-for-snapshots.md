@@ -14,10 +14,32 @@
 
 No fix was timed alone. `test_transfer_that_fails_halfway_is_completed_unaided[lost source]` covers the first, and `CatchUpTest.VotersThatWritesWaitForTakeDifferentSources` the third.
 
+## The last gap
+
+With those fixes, one violation remained on an idle machine with one disk: 11.5 s without a write.
+
+| cause | time | fix | afterwards |
+| --- | --- | --- | --- |
+| The returning nodes were 1,196 entries apart. One took its snapshot from the other, whose last status did not yet say that it needed one too. It restarted, and then fetched a second. | 4.4 s | A node that lacks the log skips sources that are over an eighth of its gap behind. `CatchUpTest.NodeThatIsBehindTheLogTooIsNoSource` fails without that. | |
+| The installation wrote back the whole journal, and then overwrote the delta's pages at random. | 3.3 s for 255 MiB, on disk | A delta is committed as an ordinary checkpoint, whose writes are sequential. | 0.5 to 0.9 s for 200 to 300 MiB, in tmpfs |
+| The source compressed each chunk on the thread that reads them: 4.5 ms, beside 1 ms for the read from tmpfs. | | Another thread compresses. | |
+| Six requests were in flight, whatever the round trip. | 57 MiB/s over 40 ms | Up to 16, at a rate that needs them. | 175 MiB/s over 40 ms on an idle cluster, with the previous fix; the limit of 200 over 10 ms |
+| Each file of the records took its own round trips. | 1.2 s for 16 MiB | The requests run ahead into the later files. | 0.7 s for 76 MiB over 10 ms |
+
+The plan had been to adopt the delta's file as a segment, without a copy. But its pages carry the source's checkpoint numbers, so each must be sealed again anyway, and the journal would have needed several files.
+A checkpoint brings its own crash safety. The overwriting stays for a delta that the journal's index or the disk cannot hold.
+
+My guess that the link's 1 Gbit/s was the limit was wrong: pages compress to 45%, and one source served two receivers at 150 MiB/s together.
+
+The unchanged history then passed, with its data in tmpfs, on a machine with a load average of 100 to 180. Each seed ran once. It has not run on a disk since.
+
+| seed | operations | longest gap |
+| --- | --- | --- |
+| the one that had failed | 149,295 | 4.6 s, in which the returning site needed no snapshot |
+| a new one | 162,121 | 5.4 s, with two deltas of about 290 MiB, and one lost source |
+| the first, with only that episode, before the last three fixes | 43,261 | 5.2 s, with two deltas of about 205 MiB |
+
 ## Open
 
-The six nodes share one disk, and write over 25 GB to it in that history, with data that is several times their memory. The longer a recovery takes, the more the next one has to copy.
-On an idle 32-core machine at 572885c2, which lacks the last two fixes and half of the first, it had not finished after 560 s. The nodes' logs showed 17 s and 108 s for the two recoveries.
-
-- A delta is written twice and read twice, after the node has written back its whole journal. It also flushes every 4 MiB, although no log shares the disk yet. Adopting its file as a segment of the journal would make the installation immediate.
-- A replay does only about twice that load on such nodes, so a node needs as long to catch up as it was away.
+- A restarted node replays its own log before it learns that it needs a snapshot: 12 s of a catch-up of 43 s at 40,000 commands a second.
+- A replay does only about twice a load of 20,000 a second on nodes with 1 GiB that share a disk. A node that the log still reaches then needs as long to catch up as it was away, unless [a snapshot is twice as fast](../catch-up.md).
