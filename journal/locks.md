@@ -78,7 +78,24 @@ Django's `get_or_create` inserts in a block of its own, and expects 23505 from t
 
 A connection remembers the last table that had no key to lock, and skips the trial there. A plain `INSERT` does not lock its primary key: that key is nearly always new, and every inserting block would pay for a trial and a lock.
 
+With 200 pgbench clients on three nodes of a busy machine, the trial and its lock raised a block's CPU time from 215 to 329 µs on its node, and from 81 to 103 on the master. Its latency stayed, at 40 and 41 ms.
+
 `update_or_create` reads the row's absence first, so a lock at its `INSERT` comes too late. The front end does not know which key a query has searched, but racing calls send the same text and parameters, and their hash is the lock.
+
+Six Django 3.2 clients, one at each node, raced for ten keys. These are the 40001s of 60 calls:
+
+| call | before | after |
+| --- | --- | --- |
+| `get_or_create` on a unique column, with a serial key; with a UUID key | 30; 29 | 0; 0 |
+| `update_or_create` | 48 | 0 |
+| `bulk_create(ignore_conflicts=True)` | 49 | 0 |
+| `delete` | 30 | 0 |
+| an `F()` increment: alone, read back, or after a child's insert; `select_for_update` and `save` | 0 | 0 |
+| `get_or_create` on the primary key | 27 | 27 |
+| `get_or_create` inside `atomic` | 46 | 48 |
+| `get` of the whole row and an `F()` increment, inside `atomic` | 40 | 40 |
+
+The last two have read what the winner changes, so no serial order admits them.
 
 ## Mistakes in the first version
 
@@ -87,6 +104,7 @@ A connection remembers the last table that had no key to lock, and skips the tri
 - **A waiter missed what the holder of an advisory lock had written on another connection,** as Flyway does. Every release of an advisory lock now counts as a write.
 - **`SKIP LOCKED` replayed a block that had written,** so a loop of them took 1.5, 2.7 and 4.4 ms a row in its first, second and third 200 rows. A query that has not written runs again in place.
 - **A lost session lock seemed confirmed** by a `COMMIT` without a write, and by an unlock that only lowered its count. Neither released anything, so neither asked the master. Both now do.
+- **A trial execution took an advisory lock** that a default asked for, and the session kept it although the statement then gave 0A000. A trial now records only implicit locks.
 - **`COPY` of a query and `CREATE TABLE AS` ignored a locking clause.** Only a statement that the classifier marks gets a probe.
 
 ## A row's identity
