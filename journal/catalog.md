@@ -46,7 +46,7 @@ gets its arguments from an enclosing query, which gives PostgreSQL's rule that a
 
 - A view or an index of a release up to e1da65a has no source, and `pg_dump` shows its translation. An inverse translator cannot be verified, because today's translation of the right source differs from the stored one.
 - `DROP DATABASE` is refused. Request IDs and jobs would outlive it, so a retry in the new database would get a result from the old one.
-- Django's suite fails 5 tests that PostgreSQL passes: options of `EXPLAIN` (3), a plain write that does not wait for `FOR UPDATE`, and a back reference in a regular expression. Both servers fail 34 more, mostly because the runner skips the migrations. Of the 1,053 tests of `schema migrations introspection inspectdb`, 9 got `0A000` when they last ran, 4 of them for `CREATE COLLATION`.
+- Django's suite fails 5 tests that PostgreSQL passes: options of `EXPLAIN` (3), a race of `update_or_create` that gets 40001, and a back reference in a regular expression. Both servers fail 34 more, mostly because the runner skips the migrations. Of the 1,053 tests of `schema migrations introspection inspectdb`, 9 got `0A000` when they last ran, 4 of them for `CREATE COLLATION`.
 - SQLAlchemy's suite fails 22 of 1,550: `timetz` (6), tables without columns (5), `INTERVAL (9)` (3), the reported isolation level (3), arrays of two dimensions (2), the collation `POSIX` (2), and a sequence's `CACHE`, which is always 1.
 - Tryton stops at `CREATE TABLE t ()`. SQLite needs a column, and a placeholder would have to be hidden from `*`, whole rows, `COPY`, the catalog and exports.
 - pg-boss needs `bit(n)`, PL/pgSQL and partitions. Sequelize's `findOrCreate` needs a PL/pgSQL function with an exception handler.

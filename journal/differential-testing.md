@@ -121,6 +121,6 @@ Quorate's rows, and `tests/differential/test_unspecified.py` shows that they rej
 
 The other differences were fixed: `enumsortorder`, `relpersistence`, the system tables in `pg_class`, the internal triggers of foreign keys, and `regclass` inside a record.
 
-Now 7,101 of 9,928 statements agree, 1,086 are refused, 1,704 need a refused statement, and a check explains the other 37: 15 by ties, 11 by a view's text, 4 by an extension, and 7 by the rest.
+Now 7,133 of 9,928 statements agree, 1,062 are refused, 1,695 need a refused statement, and a check explains the other 38: 15 by ties, 11 by a view's text, 4 by an extension, and 8 by the rest.
 
 The generator (seed 9101) found one more statement that only PostgreSQL refuses: a lower bound of `BETWEEN` with `AT TIME ZONE` and no parentheses. Quorate reads it as if it had them.

@@ -43,3 +43,6 @@
 
 - Captured aliases in a subquery that quotes its alias, has a join, or only selects the column. That text is also the one of an ORM's query, of `USING` or of `*`. No program can tell which was meant, and an error for both would refuse ordinary SQL. The same holds for the only reference to a `WITH` query.
 - `NUMERIC` columns with a dependent whose source is not recovered. The conversion does not cover foreign keys, generated columns or computed indexes either, which would have to change together with it.
+
+Both were weighed again for 0.4.0, and left. Each of these definitions gives the answer that it gave in the release that created it. An error would have to refuse every view with a `WITH` query that is named like a table,
+and every write of `1.50` to such a column, and so stop correct applications to protect rare ones.

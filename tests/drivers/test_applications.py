@@ -229,5 +229,5 @@ def test_do_block_makes_changes_conditional(connection, table):
         connection.execute(f"""DO $$ BEGIN DELETE FROM {table}; ALTER TABLE {table} ADD n INT;
                                EXCEPTION WHEN duplicate_column THEN NULL; END $$""")
     with expect_sqlstate("0A000"):
-        connection.execute(f"DO $$ BEGIN DELETE FROM {table}; RAISE NOTICE 'done'; END $$")
+        connection.execute(f"DO $$ BEGIN DELETE FROM {table}; EXECUTE 'SELECT 1'; END $$")
     assert connection.execute(f"TABLE {table}").fetchall() == [(1, "a", 11)]

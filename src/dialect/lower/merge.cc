@@ -96,7 +96,7 @@ class MergeLowering {
 
   // Each item ends in a comma. Of a table with grants on columns, only those that the statement may read.
   std::string format_source_items(const Source& source) const {
-    const std::string all_columns = source_name_ + ".*, ";
+    std::string all_columns = source_name_ + ".*, ";
     if (returns_source_ || source.columns.empty() || !source.columns.front().access) return all_columns;
     const auto is_name = [&](uint32_t index, std::string_view name) {
       const Token& token = cursor_.get_token(index);

@@ -228,6 +228,7 @@ class ViewWriteLowering {
     if (!Token{.text = row}.is_any({write_.target.get_visible_name(), "old", "new"})) return;
     if (!item.name && !write_.block.tables.empty()) refuse_write("with RETURNING * beside other tables");
     std::vector<std::string> items;
+    items.reserve(projection_.columns.size());
     for (const MappedColumn& column : projection_.columns)
       items.push_back(fmt::format("{}.{} AS {}", quote_identifier(row),
                                   quote_identifier(get_table_column(column)), quote_identifier(column.name)));
