@@ -20,6 +20,14 @@ runs the transaction again. A failure is handed to the second run, which throws 
 
 The price is that the change sees only the committed schema. The common exception is handled: a column that the transaction has added is replaced by its constant in the hidden index, which gives the same entries.
 
+## The change and its own transaction
+
+| defect | fix | rejected |
+| --- | --- | --- |
+| The second run of a transaction met the hidden index in its earlier writes, so a duplicate that it removed again gave 23505. | If a statement before the change's fails with a data error or a conflict, the session undoes the change, and the statement does the work itself. | Deferring the hidden index's check for its owner: it would not cover errors of expressions and checks. |
+| After `ROLLBACK TO`, the hidden index was back, and refused the block's duplicates. | The block's next write undoes the change inside the transaction. | Undoing it at `ROLLBACK TO`: a repeated statement could then no longer take it over. |
+| After an upgrade or a restore with other libraries, a repeated statement continued a build with the old keys, and the index missed rows. | The change's ID covers the libraries of the client's node, which the statement logs. | Undoing changes during the upgrade: nodes have different checkpoints, so their replays would differ. |
+
 ## Index builds
 
 | option | verdict |
@@ -69,7 +77,6 @@ On the machine's shared disk, the same size at 15,000 a second fell to 2,500 a s
 
 - The run at 40,000 a second on six nodes, with its targets. Its indexes start with the user, so the sort is nearly in order; a random key is unmeasured.
 - A parallel scan. At the rate above, 6.6 billion rows take 4 hours, and a failover repeats all of it.
-- A large `COPY` still waits for half of the cache to be clean (`SteppedLoad::load_rows`), and could starve in the same way.
 - A column that the transaction has added counts only as a plain key, and not in an expression or a predicate.
-- An upgrade rebuilds no hidden index. A statement that is repeated within 10 s of the start would continue a build from before a change of a library.
-- After `ROLLBACK TO` has undone `CREATE UNIQUE INDEX`, the hidden index refuses duplicates until the block ends.
+- After `ROLLBACK TO` has undone `CREATE UNIQUE INDEX`, the hidden index refuses other transactions' duplicates until the block ends. The block's commit repeats the statement, and would otherwise need a second build.
+- A step logs the master's keys, so a follower with another library cannot notice that it would compute others. Checking each entry would cost every node a read of its row.

@@ -18,6 +18,5 @@ Seen and not changed:
 - `COPY` into a table that refers to itself gives 42601 instead of 23502 if it omits a rowid key that has no default.
 - `pg_dump` can write a view that calls `nextval` before its sequence.
 - `json_populate_record` does not apply the checks of a column's domain, and `x::domain::int` is named after the domain.
-- A large `COPY` whose serial key meets an explicit one skips up to about 1,000 keys and loads every row, where PostgreSQL gives 23505. Probably the failed step is repeated with new values.
 - The differential tester reports two silent differences in 60,000 cases. Seed 310457 generates a trigger whose correlated subquery reads the updated table, which is a documented difference.
   With seed 822113, only PostgreSQL refuses `AT TIME ZONE` without parentheses in the lower bound of `BETWEEN`.

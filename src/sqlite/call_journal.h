@@ -18,7 +18,10 @@ namespace quorate::sql {
 class CallJournal {
  public:
   // `function` identifies what `call` invokes. The result is valid until the next change of the journal.
+  // During a replay, it returns the recorded outcome instead.
   const Value& record_call(const void* function, auto call) {
+    if (has_unreplayed_call()) [[unlikely]]
+      return take_result(function);
     try {
       const Value& result = calls_.emplace_back(Call{function, call()}).result;
       byte_count_ += sizeof(Call) + count_content_bytes({&result, 1});
@@ -28,17 +31,15 @@ class CallJournal {
       throw;
     }
   }
+  // Of the calls since the last start_replay.
   size_t get_byte_count() const { return byte_count_; }
 
-  void start_replay() { unreplayed_count_ = calls_.size(); }
-  bool has_unreplayed_call() const { return unreplayed_count_ != 0; }
-  Value replay_call(const void* function) {
-    Call& call = calls_[calls_.size() - unreplayed_count_--];
-    if (call.function != function)
-      throw SqlException(sqlstate::kInternalError, "the two runs of a statement call different functions");
-    if (call.error) std::rethrow_exception(call.error);
-    return std::move(call.result);
+  void start_replay() {
+    unreplayed_count_ = calls_.size();
+    byte_count_ = 0;
   }
+  bool has_unreplayed_call() const { return unreplayed_count_ != 0; }
+  Value replay_call(const void* function) { return std::move(take_result(function)); }
 
   void clear() {
     if (calls_.empty()) return;
@@ -52,6 +53,14 @@ class CallJournal {
     Value result;
     std::exception_ptr error;
   };
+
+  Value& take_result(const void* function) {
+    Call& call = calls_[calls_.size() - unreplayed_count_--];
+    if (call.function != function)
+      throw SqlException(sqlstate::kInternalError, "the two runs of a statement call different functions");
+    if (call.error) std::rethrow_exception(call.error);
+    return call.result;
+  }
 
   absl::InlinedVector<Call, 8> calls_;
   size_t byte_count_ = 0;

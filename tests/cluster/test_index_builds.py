@@ -181,6 +181,10 @@ def test_block_builds_an_index_and_stays_atomic(cluster, node):
 @pytest.mark.parametrize("is_interactive", [False, True])
 @pytest.mark.parametrize("statements", [
     ["DELETE FROM items WHERE id = 0", "CREATE UNIQUE INDEX built ON items (code)"],
+    ["INSERT INTO items VALUES (1000000, 0, 'n1')", "DELETE FROM items WHERE id = 1000000",
+     "CREATE UNIQUE INDEX built ON items (note)"],
+    ["UPDATE items SET code = 0 WHERE id = 1", "UPDATE items SET code = 1 WHERE id = 1",
+     "CREATE INDEX built ON items ((1000 / code))"],
     ["ALTER TABLE items RENAME COLUMN code TO other", "CREATE INDEX built ON items (other)"],
     ["ALTER TABLE items ALTER COLUMN code TYPE TEXT", "CREATE INDEX built ON items (code)"],
     ["TRUNCATE items", "CREATE UNIQUE INDEX built ON items (code)"],
@@ -192,6 +196,29 @@ def test_build_follows_the_earlier_statements_of_its_transaction(cluster, node, 
         for statement in statements if is_interactive else [";".join(statements)]:
             connection.execute(statement)
     assert list_indexes(node) == ["built"]
+    if "/" in statements[-1]:
+        node.query("DROP INDEX built")  # The SQLite of check_files lacks its functions.
+
+
+def test_duplicate_after_the_statement_of_an_index_is_refused(cluster, node):
+    with expect_sqlstate("23505"):
+        run_in_steps(node, "DELETE FROM items WHERE id = 2; CREATE UNIQUE INDEX ON items (note);"
+                           "INSERT INTO items VALUES (0, 0, 'n1'); CREATE INDEX ON items (code)")
+    assert list_indexes(node) == []
+
+
+@pytest.mark.parametrize("is_interactive", [False, True])
+def test_block_writes_a_duplicate_after_it_has_undone_its_unique_index(cluster, node, is_interactive):
+    statements = ["BEGIN", "SAVEPOINT before_build", *2 * [
+        "CREATE UNIQUE INDEX ON items (note)", "ROLLBACK TO before_build"],
+        "INSERT INTO items VALUES (-1, 0, 'n1')", "ROLLBACK TO before_build",
+        "INSERT INTO items VALUES (0, 0, 'n1')", "COMMIT"]
+    with node.connect(options=IN_STEPS) as connection:
+        for statement in statements if is_interactive else [";".join(statements)]:
+            connection.execute(statement)
+    assert count_builds(cluster) == 1
+    assert list_indexes(node) == []
+    assert cluster.query_replicas("SELECT id FROM items WHERE note = 'n1' ORDER BY id") == [(0,), (1,)]
 
 
 def test_savepoint_resumes_a_block_after_a_failed_build(cluster, node):

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from support.deployment import Deployment, run_quorate
+from support.disk_faults import DiskFaults
 from support.long_changes import LIMIT_MIB, SMALL_FLAGS, check_files, wait_for_cleanup
 from support.processes import get_peak_memory_bytes, has_sanitizer
 from support.protocol import Client, make_message, make_query, open_session_socket
@@ -147,6 +148,39 @@ def test_error_in_the_last_row_loads_nothing(cluster, node, last_row, sqlstate):
     assert raised.value.sqlstate == sqlstate
     node.query("INSERT INTO items VALUES (1, 1, '')")
     assert count_rows(cluster) == 1
+
+
+@pytest.mark.parametrize("taken_id", [1, 31_234])
+def test_serial_key_that_is_taken_fails_the_load(cluster, node, taken_id):
+    node.query(f"CREATE TABLE parts (id SERIAL PRIMARY KEY, filler TEXT); INSERT INTO parts VALUES ({taken_id})")
+    with pytest.raises(psycopg.errors.UniqueViolation, match=f"line {taken_id}:"):
+        load_rows(node, "parts (filler)", [(FILLER,)] * ROW_COUNT)
+    assert count_rows(cluster, "parts") == 1
+
+
+def test_row_that_leaves_the_direct_path_repeats_no_call_of_nextval(cluster, node):
+    node.query("CREATE SEQUENCE tickets; CREATE TABLE parts "
+               "(id SERIAL PRIMARY KEY, line INTEGER, ticket BIGINT DEFAULT nextval('tickets'), filler TEXT)")
+    rows = [(line, "y" * 100_000 if line % 9000 == 50 else FILLER) for line in range(1, ROW_COUNT + 1)]
+    load_rows(node, "parts (line, filler)", rows)
+    assert count_rows(cluster, "parts WHERE id = line AND ticket = line") == ROW_COUNT
+
+
+def test_load_ends_while_over_half_of_the_page_cache_stays_dirty(deploy, tmp_path):
+    half_cache_bytes = (512 - 160) * 2**20 * 55 // 200
+    deployment = deploy()
+    [node] = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    deployment.start_node(node, env=faults.environment)
+    wait_until(node.is_healthy, "the node serves")
+    node.query("CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER, filler TEXT);"
+               "CREATE TABLE others (filler TEXT)")
+    with (faults.hang_calls("flush", thread_name="checkpoint"),
+          node.connect(options="-c statement_timeout=60s") as connection):
+        for _ in range(half_cache_bytes // 4096 // 1000 + 1):  # Each row takes a page.
+            connection.execute("INSERT INTO others SELECT repeat('x', 3000) FROM generate_series(1, 1000)")
+        wait_until(lambda: node.get_metric("quorate_dirty_page_bytes") > half_cache_bytes, "the pages are dirty")
+        assert copy_rows(connection, "items", make_items(range(ROW_COUNT))) == ROW_COUNT
 
 
 def test_deferred_unique_key_is_checked(cluster, node):

@@ -13,10 +13,3 @@ def test_retry_is_described_with_the_types_of_a_replaced_column(connection, uniq
     connection.execute(f"ALTER TABLE {unique_name} DROP is_paid; ALTER TABLE {unique_name} ADD state TEXT")
     connection.pgconn.prepare(b"retry", request)
     assert connection.pgconn.describe_prepared(b"retry").param_type(0) == psycopg.postgres.types["bool"].oid
-
-
-def test_unique_index_in_steps_allows_an_earlier_duplicate_of_its_transaction(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} AS SELECT 1 AS id, 1 AS code")
-    connection.execute("SET quorate.stepped_change_threshold = 0")
-    connection.execute(f"INSERT INTO {unique_name} VALUES (2, 1); DELETE FROM {unique_name} WHERE id = 2;"
-                       f"CREATE UNIQUE INDEX ON {unique_name} (code)")

@@ -82,3 +82,23 @@ def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, re
     replace_mpfr()
     deployment.start_nodes()
     assert node.query("DELETE FROM angles WHERE cos(x) = 0.5 RETURNING x") == [(math.cos(1),)]
+
+
+@pytest.mark.parametrize("has_other_mpfr", [False, True])
+def test_restored_build_of_an_index_is_continued_only_with_the_same_libraries(
+        deploy, tmp_path, replace_mpfr, has_other_mpfr):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query("CREATE TABLE angles (x FLOAT); INSERT INTO angles VALUES (1), (2)")
+    statement = "SET quorate.stepped_change_threshold = 0; CREATE INDEX by_cosine ON angles (cos(x))"
+    with node.connect(autocommit=False) as connection:
+        connection.execute(statement)
+        deployment.run_command("backup", "--output", tmp_path / "backup")
+    if has_other_mpfr:
+        replace_mpfr()
+    restored = deploy().start_from_backup(tmp_path / "backup")
+    restored.query("INSERT INTO angles VALUES (3)")
+    restored.query(statement)
+    assert restored.query("SELECT x FROM angles INDEXED BY by_cosine WHERE cos(x) >= 0.5 ORDER BY x") == (
+        [(1,), (2,), (3,)] if has_other_mpfr else [(1,)])

@@ -18,6 +18,7 @@ constexpr size_t kMaxWindowStepCount = 64;
 constexpr Duration kRetryDelay = milliseconds(50);
 constexpr Duration kRetryTimeout = milliseconds(60'000);
 constexpr Duration kCheckpointPollInterval = milliseconds(5);
+constexpr Duration kMaxCheckpointDelay = 20 * kStepDuration;  // Of each step.
 
 }  // namespace
 
@@ -32,8 +33,11 @@ Task<> SteppedLoad::load_rows(HeldLoad& load, std::shared_ptr<CopyInput> input, 
     auto read_rows = [input, count = step_row_count_] { return input->read_rows(count); };
     rows = co_await context_.client.await_reader(std::move(read_rows));
     co_await collect_outcomes(/*awaits_all=*/false);
-    // A full page cache would stop all writes.
-    while (context_.resources.database.is_checkpoint_behind()) co_await pause_thread(kCheckpointPollInterval);
+    // A full page cache would stop all writes. Others may keep it dirty for ever, so the steps only slow
+    // down.
+    for (const TimePoint deadline = Clock::now() + kMaxCheckpointDelay;
+         context_.resources.database.is_checkpoint_behind() && Clock::now() < deadline;)
+      co_await pause_thread(kCheckpointPollInterval);
     add_step(sql::LoadRows{load.id, load.step_count++, time_us, rows.bytes}, rows.count);
   }
   co_await collect_outcomes(/*awaits_all=*/true);

@@ -204,6 +204,7 @@ class Transaction {
   Task<node::WriteOutcome> begin_change(sql::BeginChange step, node::Interrupt interrupt);
   Task<std::optional<Error>> wait_for_change(int64_t id, node::Interrupt interrupt);
   Task<> pause_change(Duration duration, node::Interrupt interrupt);
+  Task<> replay_block(std::span<const sql::Statement> finished);
   Task<> undo_last_change();
   void submit_undo(const HeldChange& change);
   Task<> wait_for_undos();

@@ -1,7 +1,10 @@
 // The part of a Transaction that waits for stepped changes. See sql/long_changes/stepped_change.h.
+#include <xxhash.h>
+
 #include <map>
 #include <set>
 
+#include "node/format_versions.h"
 #include "node/interrupt.h"
 #include "node/step_support.h"
 #include "pgwire/session/transaction.h"
@@ -40,13 +43,31 @@ bool is_data_error(const Error& error) {
   return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23");
 }
 
-void add_outcome(std::span<sql::Statement> statements, const sql::ChangeOptions::Outcome& outcome) {
-  for (sql::Statement& statement : statements) {
-    std::optional<sql::ChangeOptions> options = sql::find_change_options(statement.settings);
+// For the error of a statement that has succeeded before a change began. Its hidden index or trigger may have
+// refused a row that the transaction removes or corrects before the statement of that change.
+bool may_be_caused_by_change(const Error& error) {
+  return is_data_error(error) || error.sqlstate == sqlstate::kSerializationFailure;
+}
+
+uint64_t get_semantics_hash() {
+  static const std::string kSemantics = encode(node::get_current_semantics());
+  return XXH3_64bits(kSemantics.data(), kSemantics.size());
+}
+
+// `update` also gets the index of the statement.
+void update_change_options(std::span<sql::Statement> statements,
+                           absl::FunctionRef<void(sql::ChangeOptions&, size_t)> update) {
+  for (size_t index = 0; index < statements.size(); ++index) {
+    std::optional<sql::ChangeOptions> options = sql::find_change_options(statements[index].settings);
     if (!options) continue;
-    options->outcomes.push_back(outcome);
-    sql::set_change_options(statement, *options);
+    update(*options, index);
+    sql::set_change_options(statements[index], *options);
   }
+}
+
+void add_outcome(std::span<sql::Statement> statements, const sql::ChangeOptions::Outcome& outcome) {
+  update_change_options(statements,
+                        [&](sql::ChangeOptions& options, size_t) { options.outcomes.push_back(outcome); });
 }
 
 void remove_change_options(sql::Statement& statement) {
@@ -97,7 +118,8 @@ void Transaction::allow_stepped_changes(sql::Statement& statement) const {
   // A block that waits for a change must then repeat its statements on a newer snapshot.
   const bool is_repeatable = !state_.has_unrecorded_read && !state_.has_deferred_unrecorded_read &&
                              state_.sequence_update_count == 0;
-  if (min_table_bytes && is_repeatable) sql::set_change_options(statement, {*min_table_bytes});
+  if (min_table_bytes && is_repeatable)
+    sql::set_change_options(statement, {*min_table_bytes, get_semantics_hash()});
 }
 
 Task<> Transaction::pause_change(Duration duration, node::Interrupt interrupt) {
@@ -214,8 +236,18 @@ Task<> Transaction::wait_for_undos() {
 Task<node::WriteOutcome> Transaction::execute_write_with_changes(node::WriteRequest request) {
   const node::Interrupt interrupt = context_.client.make_interrupt(request.deadline);
   RequestHistory history;
+  update_change_options(request.command.statements,
+                        [](sql::ChangeOptions& options, size_t index) { options.statement_index = index; });
+  size_t affected_count = 0;  // Of the first statements, whose writes the last change may refuse.
   for (bool has_forgone_steps = false;;) {
     node::WriteOutcome written = co_await context_.client.execute_write(request);
+    if (written.result.statements.size() < std::exchange(affected_count, 0) && written.result.error &&
+        may_be_caused_by_change(*written.result.error)) {
+      add_outcome(request.command.statements, {state_.changes.back().id});
+      has_forgone_steps = true;
+      co_await undo_last_change();
+      continue;
+    }
     std::optional<sql::NeededChange> needed = sql::find_needed_change(written.result.error);
     if (has_forgone_steps) add_limit_hint(written.result.error);
     if (!needed) co_return written;
@@ -229,15 +261,30 @@ Task<node::WriteOutcome> Transaction::execute_write_with_changes(node::WriteRequ
       if (!history.try_add_request(needed->request)) {
         std::ranges::for_each(request.command.statements, remove_change_options);
         has_forgone_steps = true;
-      } else if (const auto outcome = co_await run_change(std::move(*needed), interrupt)) {
+      } else if (const auto outcome = co_await run_change(*needed, interrupt)) {
         add_outcome(request.command.statements, *outcome);
         has_forgone_steps |= !outcome->error;
+      } else if (needed->has_written_table) {
+        affected_count = needed->statement_index;
       }
     } catch (const SqlException& exception) {
       written.result.error = exception.get_error();
       co_return written;
     }
   }
+}
+
+// Repeats the executed statements and then `finished`, on a snapshot that has the block's changes.
+Task<> Transaction::replay_block(std::span<const sql::Statement> finished) {
+  LocalRun replay = make_restart_run();
+  if (!state_.executed.empty()) replay.statements = state_.executed;
+  std::ranges::copy(finished, std::back_inserter(replay.statements));
+  replay.is_replay = true;
+  node::SnapshotRequest request = make_snapshot_request();
+  request.min_commit_index = std::max({request.min_commit_index, state_.change_index, undo_index_});
+  request.use = node::SnapshotUse::kBlock;
+  request.block_time_us = state_.block_time_us;
+  return replace_snapshot(std::move(replay), std::move(request));
 }
 
 Task<LocalRunResult> Transaction::run_locally_with_changes(LocalRun run) {
@@ -261,22 +308,26 @@ Task<LocalRunResult> Transaction::run_locally_with_changes(LocalRun run) {
       if (state_.savepoints.empty()) state_.local.reset();
       std::optional<sql::ChangeOptions::Outcome> outcome;
       const bool takes_steps = history.try_add_request(needed->request);
-      if (takes_steps) outcome = co_await run_change(std::move(*needed), interrupt);
+      if (takes_steps) outcome = co_await run_change(*needed, interrupt);
       const size_t finished_count = total.command.statements.size();
+      const std::span finished = std::span(total.executed_statements).first(finished_count);
+      bool is_replayed = false;
+      if (takes_steps && !outcome && needed->has_written_table) {
+        try {
+          co_await replay_block(finished);
+          is_replayed = true;
+        } catch (const SqlException& exception) {
+          if (!may_be_caused_by_change(exception.get_error())) throw;
+          outcome = {state_.changes.back().id};
+        }
+        if (!is_replayed) co_await undo_last_change();
+      }
       if (outcome && !outcome->error) {
         // An earlier statement may have claimed the same change, which is now undone.
         add_outcome(state_.executed, *outcome);
-        add_outcome(total.executed_statements, *outcome);
+        add_outcome(finished, *outcome);
       }
-      LocalRun replay = make_restart_run();
-      if (!state_.executed.empty()) replay.statements = state_.executed;
-      std::copy_n(total.executed_statements.begin(), finished_count, std::back_inserter(replay.statements));
-      replay.is_replay = true;
-      node::SnapshotRequest request = make_snapshot_request();
-      request.min_commit_index = std::max(request.min_commit_index, state_.change_index);
-      request.use = node::SnapshotUse::kBlock;
-      request.block_time_us = state_.block_time_us;
-      co_await replace_snapshot(std::move(replay), std::move(request));
+      if (!is_replayed) co_await replay_block(finished);
       total.executed_statements.resize(finished_count);
       skip_statements(run, finished_count - earlier_count);
       if (outcome) add_outcome(run.statements, *outcome);

@@ -25,39 +25,48 @@ uint64_t DirectStatement::run_statement(std::span<const Value> parameters, const
   if (program == nullptr) return paths.run_on_sqlite(paths.add_row);
   CallJournal& journal = context_.connection.get_call_journal();
   const absl::Cleanup clear_journal = [&] { journal.clear(); };
-  if (const std::optional<uint64_t> row_count = try_run_directly(*program, parameters, paths))
-    return *row_count;
-  journal.start_replay();
+  // Otherwise run_repeatedly has made the direct attempt.
+  if (!journal.has_unreplayed_call()) {
+    if (const std::optional<uint64_t> row_count = try_run_directly(*program, parameters, paths))
+      return *row_count;
+    journal.start_replay();
+  }
   return paths.run_on_sqlite(paths.add_row);
 }
 
-// A statement copies each page that an earlier one has written, for its undo. These runs share one undo.
-std::optional<uint64_t> DirectStatement::try_run_repeatedly(ParameterSource read_parameters) {
+// A statement copies each page that an earlier one has written, for its undo. These runs share one undo, so a
+// Fallback undoes all, and those before it run again with the recorded outcomes of their calls.
+uint64_t DirectStatement::run_repeatedly(const ParameterSource& source) {
   const Program* const program = find_program();
-  if (program == nullptr) return std::nullopt;
-  Connection& connection = context_.connection;
-  const absl::Cleanup end_runs = [&] {
-    connection.get_call_journal().clear();
-    connection.revalidate_cached_pages();
-  };
-  storage::StatementPages pages(connection.get_pages());
-  context_.effects.set_savepoint();
-  uint64_t change_count = 0;
-  try {
-    while (const std::vector<Value>* parameters = read_parameters()) {
-      change_count +=
-          Interpreter(context_, *program, pages).run_program(*parameters, [](auto) {}).change_count;
-      if (context_.rows.has_violation()) fall_back("error");
-      connection.get_call_journal().clear();
-      pages.release_views();
+  if (program == nullptr) return 0;
+  CallJournal& journal = context_.connection.get_call_journal();
+  const absl::Cleanup revalidate = [&] { context_.connection.revalidate_cached_pages(); };
+  for (size_t max_run_count = SIZE_MAX;;) {
+    storage::StatementPages pages(context_.connection.get_pages());
+    context_.effects.set_savepoint();
+    uint64_t change_count = 0;
+    size_t run_count = 0;
+    try {
+      for (; run_count < max_run_count; ++run_count) {
+        const std::vector<Value>* parameters = source.read_next();
+        if (parameters == nullptr) break;
+        change_count +=
+            Interpreter(context_, *program, pages).run_program(*parameters, [](auto) {}).change_count;
+        if (context_.rows.has_violation()) fall_back("error");
+        pages.release_views();
+      }
+      pages.commit_changes();
+      if (!journal.has_unreplayed_call()) journal.clear();
+      return change_count;
+    } catch (const Fallback&) {
+      context_.effects.roll_back_to_savepoint();
+      context_.rows.restart_statement();
     }
-  } catch (const Fallback&) {
-    context_.effects.roll_back_to_savepoint();
-    context_.rows.restart_statement();
-    return std::nullopt;
+    context_.connection.revalidate_cached_pages();
+    journal.start_replay();
+    source.rewind();
+    max_run_count = run_count;
   }
-  pages.commit_changes();
-  return change_count;
 }
 
 const Program* DirectStatement::find_program() {

@@ -16,16 +16,19 @@ class DirectStatement {
     absl::FunctionRef<uint64_t(RowSink)> run_on_sqlite;
   };
 
-  // Returns null at the end.
-  using ParameterSource = absl::FunctionRef<const std::vector<Value>*()>;
+  struct ParameterSource {
+    // Returns null at the end.
+    absl::FunctionRef<const std::vector<Value>*()> read_next;
+    absl::FunctionRef<void()> rewind;
+  };
 
   // Counts its memory in the thread's MemoryBudget. `statement` must outlive it.
   DirectStatement(TransactionContext& context, sqlite3_stmt* statement);
 
   // Returns the number of the result's rows. Throws as Connection::step_statement does.
   uint64_t run_statement(std::span<const Value> parameters, const Paths& paths);
-  // See CompiledStatement::try_run_repeatedly.
-  std::optional<uint64_t> try_run_repeatedly(ParameterSource read_parameters);
+  // See CompiledStatement::run_repeatedly.
+  uint64_t run_repeatedly(const ParameterSource& source);
 
  private:
   const Program* find_program();

@@ -15,20 +15,25 @@ bool is_outdated(TransactionContext& context, const SteppedChange& change) {
                                 change.dependencies;
 }
 
-void undo_changes_if(TransactionContext& context, absl::FunctionRef<bool(const SteppedChange&)> predicate) {
+// Returns whether there were any.
+bool undo_changes_if(TransactionContext& context, absl::FunctionRef<bool(const SteppedChange&)> predicate) {
+  bool has_undone = false;
   for (const SteppedChange& change : list_changes(context)) {
     if (!predicate(change)) continue;
     undo_change(context, change);
     remove_change(context, change.id);
+    has_undone = true;
   }
+  return has_undone;
 }
 
 }  // namespace
 
-std::optional<SteppedChange> claim_change(TransactionContext& context, const ChangeRequest& request,
+std::optional<SteppedChange> claim_change(TransactionContext& context, ChangeRequest request,
                                           const std::string& measured_table) {
   const std::optional<ChangeOptions> options = find_change_options(context.settings);
   if (!options) return std::nullopt;
+  request.semantics_hash = options->semantics_hash;
   const int64_t id = request.compute_id();
   if (const auto outcome = std::ranges::find(options->outcomes, id, &ChangeOptions::Outcome::id);
       outcome != options->outcomes.end()) {
@@ -38,6 +43,7 @@ std::optional<SteppedChange> claim_change(TransactionContext& context, const Cha
   if (std::optional<SteppedChange> change = find_change(context, id);
       change && change->is_ready && !is_outdated(context, *change)) {
     remove_change(context, id);
+    context.claimed_change_ids.push_back(id);
     return change;
   }
   // A statement in the log was not stopped, and a size may differ between layouts.
@@ -47,7 +53,8 @@ std::optional<SteppedChange> claim_change(TransactionContext& context, const Cha
     return std::nullopt;
   const bool has_written =
       may_have_written(context, request.table) || may_have_written(context, request.referenced_table);
-  throw NondeterministicError{make_change_needed_error({request, has_written})};
+  throw NondeterministicError{
+      make_change_needed_error({std::move(request), has_written, options->statement_index})};
 }
 
 bool may_have_written(const TransactionContext& context, const std::string& table) {
@@ -63,6 +70,12 @@ void undo_table_changes(TransactionContext& context, const std::string& table, c
 
 void undo_outdated_changes(TransactionContext& context) {
   undo_changes_if(context, [&](const SteppedChange& change) { return is_outdated(context, change); });
+}
+
+bool undo_released_changes(TransactionContext& context) {
+  return undo_changes_if(context, [&](const SteppedChange& change) {
+    return std::ranges::count(context.claimed_change_ids, change.id) != 0;
+  });
 }
 
 }  // namespace quorate::sql

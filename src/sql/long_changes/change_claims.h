@@ -13,7 +13,7 @@ namespace quorate::sql {
 // - Otherwise it stops the statement, which runs again once the change is ready. The change runs on the
 //   committed table, and `request` must then be the same.
 // `measured_table` has the rows, if the statement has moved them.
-std::optional<SteppedChange> claim_change(TransactionContext& context, const ChangeRequest& request,
+std::optional<SteppedChange> claim_change(TransactionContext& context, ChangeRequest request,
                                           const std::string& measured_table = "");
 
 // Whether an earlier statement of the transaction may have written rows of `table`. It holds alike on all
@@ -27,5 +27,10 @@ void undo_table_changes(TransactionContext& context, const std::string& table,
 
 // Undoes the changes whose dependencies differ now. It follows every DDL statement.
 void undo_outdated_changes(TransactionContext& context);
+
+// Undoes the changes that the transaction has claimed, and that ROLLBACK TO has brought back, since they
+// would refuse its writes. Until such a write, a repeated statement can claim them again. Returns whether
+// there were any. It needs no Connection::run_as_ddl.
+bool undo_released_changes(TransactionContext& context);
 
 }  // namespace quorate::sql

@@ -91,13 +91,13 @@ class StepRunner {
       CompiledStatement& insert = plan_.compile(context_);
       const auto& copy = std::get<CopyDetails>(plan_.get_parsed().details);
       if (!context_.schema.get_traits(table).has_self_reference) {
-        state.progress.row_count += load_encoded_rows(insert, copy, step.rows);
+        state.progress.row_count += load_encoded_rows(context_, insert, copy, step.rows);
         return;
       }
       // A row's parent may come in a later step.
       context_.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {
         CompiledStatement unchecked_insert(context_, "", "COPY", insert.get_translation());
-        state.progress.row_count += load_encoded_rows(unchecked_insert, copy, step.rows);
+        state.progress.row_count += load_encoded_rows(context_, unchecked_insert, copy, step.rows);
       });
       state.progress.has_unchecked_keys = true;
       state.checked_key.clear();

@@ -22,6 +22,7 @@ struct ChangeRequest {
   std::string subject;           // The name of the index, constraint or column, for users.
   std::string definition;        // Only the kind's ChangeHandler interprets it.
   std::string referenced_table;  // Or empty. The change also follows the writes to that table.
+  uint64_t semantics_hash = 0;   // From ChangeOptions.
 
   bool follows_table(std::string_view name) const;
   // Positive.
@@ -62,6 +63,9 @@ struct ChangeOptions {
   };
 
   uint64_t min_table_bytes = 0;
+  // Of the node's libraries. After they have changed, no statement continues a change from before.
+  uint64_t semantics_hash = 0;
+  uint64_t statement_index = 0;  // In its command, for NeededChange.
   std::vector<Outcome> outcomes;
 };
 inline constexpr const char* kChangeOptionsSetting = "quorate.change_options";
@@ -71,6 +75,7 @@ std::optional<ChangeOptions> find_change_options(std::span<const SessionSetting>
 struct NeededChange {
   ChangeRequest request;
   bool has_written_table = false;  // The statement's transaction may have, so its rows may differ.
+  uint64_t statement_index = 0;    // From ChangeOptions.
 };
 
 // The error that stops a statement which needs a change. No client gets it.

@@ -85,7 +85,8 @@ uint64_t load_copy_rows(TransactionContext& context, CompiledStatement& insert, 
   return row_count;
 }
 
-uint64_t load_encoded_rows(CompiledStatement& insert, const CopyDetails& copy, std::string_view rows) {
+uint64_t load_encoded_rows(TransactionContext& context, CompiledStatement& insert, const CopyDetails& copy,
+                           std::string_view rows) {
   std::vector<Value> row(insert.get_translation().columns.size());
   std::optional<Decoder> decoder(rows);
   size_t line_number = 0;
@@ -95,10 +96,12 @@ uint64_t load_encoded_rows(CompiledStatement& insert, const CopyDetails& copy, s
     for (Value& value : row) decoder->read_into(value);
     return &row;
   };
-  if (const std::optional<uint64_t> row_count = insert.try_run_repeatedly(read_row)) return *row_count;
-  decoder.emplace(rows);
-  line_number = 0;
-  uint64_t row_count = 0;
+  const auto rewind = [&] {
+    decoder.emplace(rows);
+    line_number = 0;
+  };
+  const absl::Cleanup clear_journal = [&] { context.connection.get_call_journal().clear(); };
+  uint64_t row_count = insert.run_repeatedly({read_row, rewind});
   try {
     while (read_row() != nullptr) row_count += insert.run(row, nullptr);
   } catch (const SqlException& exception) {

@@ -12,6 +12,7 @@ void register_copy_function(TransactionContext& context);
 uint64_t load_copy_rows(TransactionContext& context, CompiledStatement& insert, const CopyDetails& copy,
                         std::string_view data);
 // The same for rows from append_load_row, each of which must find its parents before it.
-uint64_t load_encoded_rows(CompiledStatement& insert, const CopyDetails& copy, std::string_view rows);
+uint64_t load_encoded_rows(TransactionContext& context, CompiledStatement& insert, const CopyDetails& copy,
+                           std::string_view rows);
 
 }  // namespace quorate::sql
