@@ -44,7 +44,6 @@ class Checkpointer {
 
   storage::PageStore& pages_;
   storage::RecordStore& records_;
-  const size_t page_cache_bytes_;
   // Scales the thresholds, so that the nodes of a quorum do not all checkpoint at once.
   const double threshold_scale_;
 

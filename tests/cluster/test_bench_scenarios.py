@@ -15,7 +15,7 @@ LIGHT_LOAD = ["--rate", "300", "--seconds", "1", "--trials", "1", "--jobs", "100
 COVERED_SCENARIOS = {"burst", "blocks", "crash-all", "demo", "large", "outage", "replicas"}
 COMPUTED_PRELOAD = ["--layout", "1,1,1", "--preload-request-ids", "3000000"]
 SCENARIO_FLAGS = {"slow-disks": COMPUTED_PRELOAD, "repair": ["--layout", "1,1,1", "--preload-users", "1000"],
-                  "schema-changes": ["--layout", "1,1,1", "--preload-users", "1"]}
+                  "schema-changes": ["--preload-users", "1"]}
 
 
 def list_scenarios() -> list[str]:

@@ -152,7 +152,8 @@ def test_error_in_the_last_row_loads_nothing(cluster, node, last_row, sqlstate):
 
 @pytest.mark.parametrize("taken_id", [1, 31_234])
 def test_serial_key_that_is_taken_fails_the_load(cluster, node, taken_id):
-    node.query(f"CREATE TABLE parts (id SERIAL PRIMARY KEY, filler TEXT); INSERT INTO parts VALUES ({taken_id})")
+    node.query("CREATE TABLE parts (id SERIAL PRIMARY KEY, filler TEXT);"
+               f"INSERT INTO parts VALUES ({taken_id})")
     with pytest.raises(psycopg.errors.UniqueViolation, match=f"line {taken_id}:"):
         load_rows(node, "parts (filler)", [(FILLER,)] * ROW_COUNT)
     assert count_rows(cluster, "parts") == 1
@@ -179,7 +180,8 @@ def test_load_ends_while_over_half_of_the_page_cache_stays_dirty(deploy, tmp_pat
           node.connect(options="-c statement_timeout=60s") as connection):
         for _ in range(half_cache_bytes // 4096 // 1000 + 1):  # Each row takes a page.
             connection.execute("INSERT INTO others SELECT repeat('x', 3000) FROM generate_series(1, 1000)")
-        wait_until(lambda: node.get_metric("quorate_dirty_page_bytes") > half_cache_bytes, "the pages are dirty")
+        wait_until(lambda: node.get_metric("quorate_dirty_page_bytes") > half_cache_bytes,
+                   "the pages are dirty")
         assert copy_rows(connection, "items", make_items(range(ROW_COUNT))) == ROW_COUNT
 
 

@@ -14,6 +14,7 @@ struct Scenario {
   Requirement requirement;
   void (*play)(Run& run);
   void (*configure)(RunOptions& options) = [](RunOptions&) {};
+  std::string default_layout;  // For --layout. If it is empty, that option's own default applies.
 };
 
 std::vector<Scenario> get_speed_scenarios();

@@ -11,6 +11,8 @@ namespace {
 
 constexpr auto kStatementTimeout = std::chrono::minutes(30);
 constexpr size_t kDefaultMemoryLimitBytes = 512 * kMiB;
+// The nodes share one disk, and each reads and writes its own pages.
+constexpr const char* kDefaultLayout = "1,1,1";
 constexpr size_t kTableBytesPerMemoryByte = 4;
 constexpr size_t kMinReceiptBytes = 240;  // In the table's pages.
 constexpr double kFailoverSeconds = 3;
@@ -35,12 +37,19 @@ constexpr const char* kAddForeignKey =
 constexpr const char* kAddColumn =
     "ALTER TABLE receipts ADD COLUMN stored_at TIMESTAMPTZ NOT NULL DEFAULT now()";
 
-// Keeps the rate until `action` has returned.
+// Keeps the rate until `action` has returned. The whole run takes minutes, so it prints a first result.
 const Phase& hold_phase_during(Run& run, std::string name, const std::function<void()>& action) {
   const Phase& phase = run.begin_phase(std::move(name), run.get_rate());
   const TimePoint start_time = Clock::now();
   action();
-  sleep_for_seconds(kMinPhaseSeconds - std::chrono::duration<double>(Clock::now() - start_time).count());
+  const double seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
+  sleep_for_seconds(kMinPhaseSeconds - seconds);
+  Counters counters = run.get_load().get_progress().counters;
+  counters.accumulate(phase.begin.counters, -1);
+  fmt::print(stderr, "Finished {:?} in {:.1f} s, beside {:.0f} writes a second and {} busy errors\n",
+             phase.name, seconds,
+             static_cast<double>(counters.acknowledged_count) / std::max(seconds, kMinPhaseSeconds),
+             counters.busy_count);
   return phase;
 }
 
@@ -159,6 +168,7 @@ void play_schema_changes(Run& run) {
   run.get_cluster().start_nodes(lost_site);
   run.finish();
 
+  fmt::print(stderr, "Checking each index against its table on every node\n");
   const std::vector<NodeConfig>& all_nodes = run.get_topology().config.nodes;
   run_in_parallel(all_nodes.size(), [&](size_t index) { check_schema_on_node(run, all_nodes[index]); });
   run.expect_at_least(
@@ -186,9 +196,9 @@ void configure_schema_changes(RunOptions& options) {
 }  // namespace
 
 std::vector<Scenario> get_schema_scenarios() {
-  return {{"schema-changes",
-           "An export, two indexes, a foreign key, a column and a site loss, on a large table",
-           Scenario::Requirement::kLocalQuorate, play_schema_changes, configure_schema_changes}};
+  return {
+      {"schema-changes", "An export, two indexes, a foreign key, a column and a site loss, on a large table",
+       Scenario::Requirement::kLocalQuorate, play_schema_changes, configure_schema_changes, kDefaultLayout}};
 }
 
 }  // namespace quorate::bench

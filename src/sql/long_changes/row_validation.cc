@@ -14,8 +14,8 @@
 namespace quorate::sql {
 namespace {
 
-// The scan opens a new snapshot about this often, and logs its position.
-constexpr Duration kRangeDuration = std::chrono::milliseconds(50);
+// A range is read twice, so it must be shorter than the pages that a long scan leaves in the cache.
+constexpr Duration kRangeDuration = std::chrono::milliseconds(8);
 constexpr size_t kMinRangeRowCount = 16;
 
 // ChangeRequest::definition.
@@ -131,14 +131,17 @@ class RowValidationHandler final : public ChangeHandler {
     for (size_t row_count = kMinRangeRowCount; !scan.is_finished();) {
       driver.report_progress({"validating rows", scan.row_count, std::max(total_count, scan.row_count)});
       driver.read_snapshot([&](TransactionContext& context, const SteppedChange&) {
-        const TimePoint started_at = Clock::now();
-        KeyScan advanced_scan = scan;
-        const KeyRange range =
-            advanced_scan.take_range(context.connection, rule.table, validation.key, row_count);
-        check_rows(context, validation, range.format_condition(validation.key), range.parameters);
-        scan = std::move(advanced_scan);
-        row_count = Clock::now() - started_at < kRangeDuration ? row_count * 3 / 2
-                                                               : std::max(row_count / 2, kMinRangeRowCount);
+        const TimePoint deadline = Clock::now() + driver.get_snapshot_duration();
+        do {
+          const TimePoint started_at = Clock::now();
+          KeyScan advanced_scan = scan;
+          const KeyRange range =
+              advanced_scan.take_range(context.connection, rule.table, validation.key, row_count);
+          check_rows(context, validation, range.format_condition(validation.key), range.parameters);
+          scan = std::move(advanced_scan);
+          row_count = Clock::now() - started_at < kRangeDuration ? row_count * 3 / 2
+                                                                 : std::max(row_count / 2, kMinRangeRowCount);
+        } while (!scan.is_finished() && Clock::now() < deadline);
       });
       driver.submit_step(encode(TrackerStep(scan)), 0);
     }

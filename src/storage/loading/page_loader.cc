@@ -21,7 +21,9 @@ constexpr Duration kReadDurationLifetime = milliseconds(200);
 
 class ListSearch final : public PageSearch {
  public:
-  explicit ListSearch(std::span<const PageNumber> numbers) : numbers_(numbers.begin(), numbers.end()) {}
+  // Keeps `owned` until its load has ended.
+  explicit ListSearch(std::span<const PageNumber> numbers, std::shared_ptr<void> owned = nullptr)
+      : numbers_(numbers.begin(), numbers.end()), owned_(std::move(owned)) {}
 
   bool add_roots(std::vector<SearchStep>& steps) override {
     for (const PageNumber number : numbers_) steps.push_back({number});
@@ -30,6 +32,7 @@ class ListSearch final : public PageSearch {
 
  private:
   const std::vector<PageNumber> numbers_;
+  const std::shared_ptr<void> owned_;
 };
 
 }  // namespace
@@ -70,6 +73,11 @@ std::shared_ptr<LoadTicket> PageLoader::start_load(std::unique_ptr<PageSearch> s
 
 void PageLoader::replace_unawaited_load(std::span<const PageNumber> numbers) {
   unawaited_load_ = numbers.empty() ? nullptr : start_load(make_list_search(numbers), LoadPriority::kScan);
+}
+
+void PageLoader::start_detached_load(std::span<const PageNumber> numbers) {
+  const auto ticket = std::make_shared<std::shared_ptr<LoadTicket>>();
+  *ticket = start_load(std::make_unique<ListSearch>(numbers, ticket), LoadPriority::kScan);
 }
 
 void PageLoader::stop() {

@@ -94,6 +94,8 @@ class PageLoader {
                                          std::function<void()> on_progress = nullptr);
   // Starts a load that nobody waits for, and cancels the previous such load.
   void replace_unawaited_load(std::span<const PageNumber> numbers);
+  // Starts a load of a scan that nothing cancels. Its pages count as loaded ahead only until it completes.
+  void start_detached_load(std::span<const PageNumber> numbers);
   // No method of a search runs afterwards, and no load completes.
   void stop();
 

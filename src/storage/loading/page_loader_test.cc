@@ -171,6 +171,18 @@ TEST_F(PageLoaderTest, ScanReadsAheadInEitherDirection) {
   }
 }
 
+TEST_F(PageLoaderTest, AscendingSeeksDoNotContinueAScan) {
+  read_page(root_);
+  read_page(parents_[0]);
+  expect_leaves(std::span(leaves_).first(3));
+  for (size_t index = kFanout / 2; index < leaves_.size(); index += kFanout / 2) {
+    read_page(root_);
+    read_page(parents_[index / kFanout]);
+    read_page(leaves_[index]);
+  }
+  EXPECT_LT(store_->get_added_page_count(), 3 * kParentCount + 10);
+}
+
 TEST_F(PageLoaderTest, SeeksAndSplitsReadNothingAhead) {
   for (size_t parent_index = 0; parent_index < kParentCount; ++parent_index) {
     read_page(parents_[parent_index]);

@@ -8,12 +8,10 @@
 #include "base/metrics.h"
 #include "base/read_queue.h"
 #include "base/sqlstate.h"
-#include "storage/pages/page_links.h"
 
 namespace quorate::storage {
 namespace {
 
-constexpr size_t kRememberedPageCount = 16;
 // The versions that are read and written together.
 constexpr size_t kBatchVersionCount = 64;
 constexpr size_t kPagesBetweenPaceCalls = 4096;
@@ -35,20 +33,6 @@ void SpilledSnapshot::check_not_cancelled() const {
                                                  "could not be kept: {}.",
                                                  cancellation_cause_),
                            .hint = "Raise that limit, or retry with a shorter transaction."});
-}
-
-void SpilledSnapshot::remember_if_interior(PageNumber number, const PageBytes& page) {
-  if (count_child_pages(page) == 0) return;
-  const std::scoped_lock lock(mutex_);
-  if (interior_pages_.size() == kRememberedPageCount) interior_pages_.pop_front();
-  interior_pages_.emplace_back(number, page);
-}
-
-bool SpilledSnapshot::visit_remembered_page(PageNumber number, PageVisitor visitor) {
-  const std::scoped_lock lock(mutex_);
-  const auto found = std::ranges::find(interior_pages_, number, &std::pair<PageNumber, PageBytes>::first);
-  if (found != interior_pages_.end()) visitor(found->second, 0);
-  return found != interior_pages_.end();
 }
 
 // The work of one checkpoint.

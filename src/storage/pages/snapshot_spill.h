@@ -1,8 +1,6 @@
 // Lets readers' snapshots outlast checkpoints. See journal/long-reads.md.
 #pragma once
 
-#include <deque>
-
 #include "storage/checkpoint/database_file.h"
 #include "storage/pages/page_cache.h"
 #include "storage/pages/snapshot.h"
@@ -27,10 +25,6 @@ class SpilledSnapshot {
   // Throws SqlException 40001 after cancel. What has been read is valid only if this passes afterwards.
   void check_not_cancelled() const;
 
-  // A scan finds the leaves to read ahead in their parent, of which the cache may have only later versions.
-  void remember_if_interior(PageNumber number, const PageBytes& page);
-  bool visit_remembered_page(PageNumber number, PageVisitor visitor);
-
   const Index index;
   const SpilledPages::Ordinal ordinal;
   const PageNumber page_count;  // It uses no later page.
@@ -41,8 +35,6 @@ class SpilledSnapshot {
  private:
   std::string cancellation_cause_;
   std::atomic<bool> is_cancelled_ = false;
-  std::mutex mutex_;
-  std::deque<std::pair<PageNumber, PageBytes>> interior_pages_;  // The last ones that were read.
 };
 
 // Before a checkpoint overwrites or frees a page that an older reader sees, copies that version to a
