@@ -56,6 +56,14 @@ std::vector<std::string> find_row_key(TransactionContext& context, const std::st
   return key;
 }
 
+// SQLite ignores NOT INDEXED on a WITHOUT ROWID table.
+std::string format_table_tree_clause(Connection& connection, const std::string& table) {
+  if (connection.run_query("SELECT 1 FROM pragma_index_info(?1)", {table}).empty()) return "NOT INDEXED";
+  const std::vector<Row> keys =
+      connection.run_query("SELECT name FROM pragma_index_list(?1) WHERE origin = 'pk'", {table});
+  return "INDEXED BY " + quote_identifier(get_text(keys.at(0).at(0)));
+}
+
 std::string format_key(std::span<const std::string> key, std::string_view prefix) {
   return fmt::format("({})", format_list(key, prefix));
 }

@@ -33,4 +33,7 @@ struct KeyScan {
   uint64_t row_count = 0;  // Of the ranges so far, without the last one of the table.
 };
 
+// The clause, for after a table's name and alias, that makes a query read the table's own b-tree.
+std::string format_table_tree_clause(Connection& connection, const std::string& table);
+
 }  // namespace quorate::sql
