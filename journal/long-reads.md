@@ -52,6 +52,6 @@ The table and the setup are those of [large loads](large-loads.md#measurements).
 
 ## What remains
 
-- No export has run beside the burst, and no snapshot has been kept for hours.
+- An export has run [beside half of the burst's rate](schema-changes-under-load.md) only, and no snapshot has been kept for hours.
 - A query after a write of its block is not streamed. The stream would need a copy of the overlay and of SQLite's dirty pages.
 - Spilled pages are read one at a time, through the kernel's cache.

@@ -52,11 +52,34 @@ Both hidden trees are ordinary indexes in `sqlite_schema`, and the patch changes
 Its first seed found a defect that the cluster tests had missed. A writer's deletion first searches for the entry, and SQLite lets an insertion reuse its cursor's last search. So `INSERT OR REPLACE` of a row
 that was not yet in the index put the new entry at the old one's position. An insertion into a hidden index now always searches.
 
-That defect stands in for planted ones: none was tried.
+### Planted bugs
+
+Fifteen bugs were planted, each behind a switch in one build, and `IndexBuildTest` ran with each. The cluster tests did not.
+
+| bug | the test at first | now |
+| --- | --- | --- |
+| Steps ignore the tombstones. | fails | fails |
+| The cursor of the tombstones does not advance within a step. | fails | fails |
+| Steps do not check uniqueness. | fails | fails |
+| Steps ignore `NULLS NOT DISTINCT`. | **passes** | fails |
+| Steps always take NULLs for equal. | **passes** | fails |
+| A new master compares only the first field with the last logged entry. | fails | fails |
+| The scan loses a row between two snapshots. | fails | fails |
+| A former master's steps apply. | fails | fails |
+| A new master keeps the former one's step number. | fails | fails |
+| The sorter does not order entries with equal prefixes. | fails | fails |
+| The hidden index keeps `uniqNotNull`. | fails | fails |
+| The hidden index obeys `OR IGNORE` and `OR REPLACE`. | **passes** | fails |
+| Queries may use the hidden index. | **passes** | fails |
+| The hidden index lacks its predicate. | does not end | does not end |
+| An insertion reuses the last search. | fails | fails |
+
+The test compared only the index with its table, so it could not see a wrong table or a wrong answer during the build. Now a reference table gets the same writes and queries.
+The writes also copy a row and delete its original, and two unique indexes hold only NULLs.
 
 ## Measurements
 
-`quorate bench schema-changes` has not run at its full size. These are single runs with three emulated sites of one node each, on 12 CPUs of a busy machine, with the data in memory (tmpfs) and no profile-guided build.
+[The run at full size](schema-changes-under-load.md) came later. These are single runs with three emulated sites of one node each, on 12 CPUs of a busy machine, with the data in memory (tmpfs) and no profile-guided build.
 They are the seconds of each phase, and the progress lines' p99 over all sites, which the far site dominates. It was 46 to 47 ms in the plain burst.
 
 | | 256 MiB, 1 GiB of receipts, 10,000 a second | p99 in every fifth second |
@@ -75,7 +98,7 @@ On the machine's shared disk, the same size at 15,000 a second fell to 2,500 a s
 
 ## What remains
 
-- The run at 40,000 a second on six nodes, with its targets. Its indexes start with the user, so the sort is nearly in order; a random key is unmeasured.
+- The run at 40,000 a second, which [one disk cannot serve](schema-changes-under-load.md). Its indexes start with the user, so the sort is nearly in order; a random key is unmeasured.
 - A parallel scan. At the rate above, 6.6 billion rows take 4 hours, and a failover repeats all of it.
 - A column that the transaction has added counts only as a plain key, and not in an expression or a predicate.
 - After `ROLLBACK TO` has undone `CREATE UNIQUE INDEX`, the hidden index refuses other transactions' duplicates until the block ends. The block's commit repeats the statement, and would otherwise need a second build.

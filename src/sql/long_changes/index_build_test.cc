@@ -1,6 +1,8 @@
 // Builds indexes between seeded random writes and changes of the driver, and compares each with its table.
+// A reference table without the index gets the same writes, and must give the same answers meanwhile.
 #include "sql/long_changes/index_build.h"
 
+#include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -29,7 +31,19 @@ constexpr std::array kIndexes = {"CREATE INDEX built ON t (a)",
                                  "CREATE UNIQUE INDEX built ON t (a)",
                                  "CREATE UNIQUE INDEX built ON t (b DESC, a) WHERE a % 2 = 0",
                                  "CREATE UNIQUE INDEX built ON t (c, a) NULLS NOT DISTINCT",
+                                 "CREATE UNIQUE INDEX built ON t (c) WHERE c IS NULL",
+                                 "CREATE UNIQUE INDEX built ON t (c) NULLS NOT DISTINCT WHERE c IS NULL",
                                  "ALTER TABLE t ADD CONSTRAINT built UNIQUE (a, b)"};
+
+// Each could use one of those indexes.
+constexpr std::array kQueries = {"SELECT count(*) FROM t ", "SELECT count(*), sum(a) FROM t WHERE a > 30000",
+                                 "SELECT count(*) FROM t WHERE c = 3", "SELECT count(*) FROM t WHERE c IS NULL",
+                                 "SELECT count(*) FROM t WHERE lower(b) = 'b1' AND c > 2",
+                                 "SELECT sum(id * 40000.0 + a), sum(c), sum(length(pad)) FROM t "};
+
+std::string replace_table(const std::string& text) {
+  return absl::StrReplaceAll(text, {{" t ", " reference "}});
+}
 
 struct MasterLost {};
 
@@ -40,13 +54,15 @@ struct MasterEnvironment final : TestEnvironment {
 class SimulatedBuild final : public ChangeDriver, public TestDatabase {
  public:
   explicit SimulatedBuild(uint32_t seed) : random_(seed) {
-    run_all({fmt::format("CREATE TABLE t {}", kTables[seed % kTables.size()])});
+    for (const char* table : {"t", "reference"})
+      run_all({fmt::format("CREATE TABLE {} {}", table, kTables[seed % kTables.size()])});
     for (int count = 0; count < kKeyCount / 2; ++count)
-      run(fmt::format("INSERT INTO t VALUES {}", draw_row()));
+      write_both_tables({user, {{fmt::format("INSERT INTO t VALUES {}", draw_row())}}});
   }
 
   // Returns the SQLSTATE of the build's failure, or the empty text.
   std::string build_index(const std::string& text) {
+    is_unique_ = text.find("UNIQUE") != std::string::npos;
     Statement statement{text};
     set_change_options(statement, {});
     const std::optional<NeededChange> needed = find_needed_change(find_rejection(statement));
@@ -165,16 +181,41 @@ class SimulatedBuild final : public ChangeDriver, public TestDatabase {
           fmt::format("UPDATE t SET a = a WHERE {}", rows),
           fmt::format("UPDATE OR REPLACE t SET id = {} WHERE id = {}", random_() % kKeyCount, id)};
       Command command{user, {{statements[random_() % statements.size()]}}};
+      if (random_() % 4 == 0) {
+        // Until its deletion, the row and its copy are duplicates, of which the index may have only one.
+        constexpr std::array kClauses = {"", "OR IGNORE", "OR REPLACE"};
+        command.statements = {{fmt::format("INSERT {} INTO t SELECT {}, a, b, c, pad FROM t WHERE id = {}",
+                                           kClauses[random_() % kClauses.size()], random_() % kKeyCount, id)},
+                              {fmt::format("DELETE FROM t WHERE id = {}", id)}};
+      }
       // After a savepoint, SQLite runs the statement instead of the direct path.
       command.is_block = random_() % 2 == 0;
       if (command.is_block) command.statements.insert(command.statements.begin(), {"SAVEPOINT s"});
-      const Error error = execute(command).result.error.value_or(Error{sqlstate::kUniqueViolation});
-      EXPECT_EQ(error.sqlstate, sqlstate::kUniqueViolation)
-          << error.message << " in " << command.statements.back().text;
+      write_both_tables(std::move(command));
     }
+    const std::string query = kQueries[random_() % kQueries.size()];
+    EXPECT_EQ(read(query), read(replace_table(query))) << query;
+  }
+
+  // The hidden index may refuse a write, but must not change its effect.
+  void write_both_tables(Command command) {
+    const CommandResult result = execute(command).result;
+    if (is_unique_ && result.error && result.error->sqlstate == sqlstate::kUniqueViolation &&
+        result.error->message.find("built") != std::string::npos)
+      return;
+    for (Statement& statement : command.statements) statement.text = replace_table(statement.text);
+    const CommandResult expected = execute(command).result;
+    const auto summarize_outcome = [](const CommandResult& outcome) {
+      std::string summary = outcome.error.value_or(Error()).sqlstate;
+      for (const StatementResult& statement : outcome.statements) summary += statement.tag;
+      return summary;
+    };
+    EXPECT_EQ(summarize_outcome(result), summarize_outcome(expected)) << command.statements.back().text;
+    EXPECT_EQ(result.error.value_or(Error{sqlstate::kUniqueViolation}).sqlstate, sqlstate::kUniqueViolation);
   }
 
   mutable std::mt19937 random_;
+  bool is_unique_ = false;
   int64_t id_ = 0;
   int64_t driver_id_ = 0;
   uint64_t step_count_ = 0;
