@@ -27,7 +27,7 @@ Three nodes with 512 MiB on 12 CPUs of a busy machine, 20,000 commands a second,
 | | before | after |
 | --- | --- | --- |
 | export | 33 s | 24 s |
-| pages a second of an index's scan | about 12,000, in its first seconds | 27,000 |
+| pages a second of an index's scan | not measured | 27,000 |
 
 On an idle machine, at the same rate, the export of 9.7 million receipts took 25 s, and the index's scan read 40,000 pages a second. The same export had taken 50 s beside 5,000 commands a second on six nodes.
 The export is now limited by one thread that renders rows, at about 400,000 a second.

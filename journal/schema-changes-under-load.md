@@ -12,11 +12,11 @@ A script read the master's metrics and the disk's counters every few seconds. An
 | --- | --- | --- |
 | A checkpoint that had written all its pages slept for as long as the disk counted as congested. The journal's index took its progress above 1. | With the cache full and writes stopped for 2 to 5 s, the thread was in its pacing sleep for 66 to 77% of the samples. | Fixed. The run below has no such stall. |
 | A scan read 8,000 pages a second. | See [scan-read-ahead.md](scan-read-ahead.md). | Fixed. |
-| A validation took time quadratic in the rows of one user. SQLite ignores `NOT INDEXED` on a `WITHOUT ROWID` table, and chose a covering index that serves only the first column of a range. | 19 s of CPU time for 2.7 million rows, of which an index's whole build took 5 s. | Fixed: 36 s for 11 million rows beside the load, bound by the disk. |
+| A validation took time quadratic in the rows of one user. SQLite ignores `NOT INDEXED` on a `WITHOUT ROWID` table, and chose a covering index that serves only the first column of a range. | 19 s of CPU time for 2.7 million rows, of which an index's whole build took 5 s. | Fixed: 36 s for 11 million rows beside the load, on another machine. |
 | Memory that the page cache had lent counted as dirty. With a quarter lent, a checkpoint was always due, and with half, a large `COPY` always waited. | One overloaded node of 320 MiB wrote 4 to 9 checkpoints a second. | Fixed. Its gain was not measured alone. |
 | The disk is full of work. | Below. | Open. |
 
-Wrong guesses: the versions that an export keeps (its node did no worse than the others), checkpoints that wait for announced jobs (no sample), and slow flushes of manifests (under 5% of the samples).
+Wrong guesses: the versions that an export keeps (at 20,000 a second, it left the p99 alone), checkpoints that wait for announced jobs (no sample), and slow flushes of manifests (under 5% of the samples).
 
 ## The run after these fixes
 
@@ -43,6 +43,6 @@ The second run checked the export and every receipt, but was stopped before its 
 
 - **The goal is missed on one shared disk.** By these counts, 40,000 a second with both indexes needs about 50,000 operations a second for each node. It has not run with a disk for each node.
 - A larger journal on small nodes would let more pages be superseded before their write-back. Its limit comes from the memory of its index, which the writes of a small table would not use up. Untried.
-- Scans do not yield to commands that wait for the disk, and took a third of its reads in the overloaded phase.
+- Scans do not yield to commands that wait for the disk, and read up to 40,000 pages a second.
 - Stopping writes earlier than at 7/8 of the cache would keep more clean pages for the prefetcher. Untried.
 - A row copy still relies on `NOT INDEXED`. Only an index with all columns of the table could mislead it.
