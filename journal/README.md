@@ -84,7 +84,7 @@ Each file here records one design decision: the problem, the options that were t
 - [deferred-statements](deferred-statements.md): the front end defers statements until their results are needed.
 - [retries-and-transaction-control](retries-and-transaction-control.md): the faults that deferring caused.
 - [block-round-trips](block-round-trips.md): the round trips of an interactive block.
-- [block-speed](block-speed.md): the CPU time of a block.
+- [block-speed](block-speed.md): the CPU time and the latency of a block.
 - [locks](locks.md): row locks and advisory locks.
 - [setval](setval.md): `setval` while nodes hold reserved values.
 
