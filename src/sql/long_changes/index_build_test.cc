@@ -36,8 +36,10 @@ constexpr std::array kIndexes = {"CREATE INDEX built ON t (a)",
                                  "ALTER TABLE t ADD CONSTRAINT built UNIQUE (a, b)"};
 
 // Each could use one of those indexes.
-constexpr std::array kQueries = {"SELECT count(*) FROM t ", "SELECT count(*), sum(a) FROM t WHERE a > 30000",
-                                 "SELECT count(*) FROM t WHERE c = 3", "SELECT count(*) FROM t WHERE c IS NULL",
+constexpr std::array kQueries = {"SELECT count(*) FROM t ",
+                                 "SELECT count(*), sum(a) FROM t WHERE a > 30000",
+                                 "SELECT count(*) FROM t WHERE c = 3",
+                                 "SELECT count(*) FROM t WHERE c IS NULL",
                                  "SELECT count(*) FROM t WHERE lower(b) = 'b1' AND c > 2",
                                  "SELECT sum(id * 40000.0 + a), sum(c), sum(length(pad)) FROM t "};
 

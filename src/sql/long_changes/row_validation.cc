@@ -73,8 +73,8 @@ void check_rows(TransactionContext& context, const Validation& validation, const
   context.schema.find_table(validation.rule.table);  // This registers the collations of enums.
   const std::string query =
       fmt::format("SELECT 1 FROM {} {} WHERE {} AND ({}) LIMIT 1", validation.rule.format_source(),
-                  format_table_tree_clause(context.connection, validation.rule.table),
-                  condition, validation.rule.violation);
+                  format_table_tree_clause(context.connection, validation.rule.table), condition,
+                  validation.rule.violation);
   if (!context.connection.run_query(query, parameters).empty()) throw SqlException(validation.violation);
 }
 
