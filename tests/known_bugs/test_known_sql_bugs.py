@@ -17,14 +17,6 @@ def test_guard_protects_a_computation(connection, unique_name, query):
     assert connection.execute(query.format(unique_name)).fetchall() == [(1,)]
 
 
-@pytest.mark.parametrize("condition", [
-    "(a, b) = (SELECT 5::float8, 1)", "(a, b) > (SELECT 5::float8, 1)"])
-def test_index_serves_comparison_with_double(connection, unique_name, condition):
-    connection.execute(f"CREATE TABLE {unique_name} (a BIGINT, b BIGINT, name TEXT, PRIMARY KEY (a, b))")
-    plan = connection.execute(f"EXPLAIN QUERY PLAN SELECT * FROM {unique_name} WHERE {condition}").fetchall()
-    assert plan[0][3].startswith("SEARCH")
-
-
 def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_name):
     connection.execute("""
         CREATE TABLE {0} (id INT PRIMARY KEY); INSERT INTO {0} VALUES (1), (2);
@@ -32,13 +24,3 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
-
-
-def test_lateral_subquery_begins_a_right_join(connection):
-    assert connection.execute("""SELECT x.n FROM (VALUES (1)) a (n), LATERAL (SELECT a.n) x
-                                 RIGHT JOIN (VALUES (1)) b (n) ON b.n = x.n""").fetchall() == [(1,)]
-
-
-def test_lateral_subquery_in_a_parenthesized_join_reads_an_earlier_table(connection):
-    assert connection.execute("""SELECT x.n FROM (VALUES (1)) a (n),
-        ((VALUES (2)) b (n) CROSS JOIN LATERAL (SELECT a.n + b.n AS n) x)""").fetchall() == [(3,)]

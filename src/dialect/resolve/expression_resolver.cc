@@ -221,6 +221,8 @@ void Resolver::refer_to_column(Expression& reference, const ColumnMatch& match) 
   if (match.column->access) context_.accesses.push_back(*match.column->access);
   BlockProgress& progress = match.scope->progress;
   ++progress.reference_count;
+  progress.first_referenced_index =
+      std::min<size_t>(progress.first_referenced_index, match.source - match.scope->sources.data());
   if (progress.is_after_grouping())
     progress.grouped_uses.push_back({reference.range.begin, match.source, match.column});
 }

@@ -199,7 +199,7 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
   Source source{table.get_visible_name()};
   const size_t earlier_effect_count = call_counts_.count_effects();
   if (table.join != nullptr) {
-    resolve_join(*table.join, scope);
+    resolve_lateral_join(table, scope);
     if (table.alias.empty()) return;
     source = merge_sources(std::span(scope.sources).subspan(first_index), table.alias);
     for (const Source& member : std::span(scope.sources).subspan(first_index))

@@ -8,6 +8,9 @@
 namespace quorate::sql {
 namespace {
 
+// A list that reads a row is built again for each row.
+constexpr size_t kMaxCorrelatedValueCount = 4;
+
 // Whether copies of `expression` have the same value. Predicates are excluded, because they may contain
 // copies themselves.
 bool is_repeatable(const Expression& expression, const TokenCursor& cursor) {
@@ -83,13 +86,22 @@ std::string Resolver::format_nullable_range(const Expression& left, const Expres
                      rewriter_.render_range(right.range));
 }
 
-void Resolver::add_field_range(const Expression& comparison, std::span<Expression* const> fields,
-                               size_t field_index, const Scope& scope) {
+void Resolver::add_field_range(const Expression& comparison, std::vector<Expression*> fields,
+                               size_t field_index, size_t node_count, const Scope& scope) {
   if (!is_search_condition(scope) || comparison.query != nullptr || !has_strict_typing()) return;
   for (size_t index = 0; index < fields.size(); ++index) {
-    if (skip_parentheses(comparison.operands[index]).kind != ExpressionKind::kRow ||
-        !is_repeatable(*fields[index], cursor_))
+    const Expression& row = skip_parentheses(comparison.operands[index]);
+    if (row.kind == ExpressionKind::kSubquery && field_index == 0 && is_computed_float(fields[index]) &&
+        std::ranges::any_of(fields, [](const Expression* field) { return is_integer_column(*field); }) &&
+        find_volatility(cursor_.get_text(row.range), context_.schema) == Volatility::kNone) {
+      // A range has up to four copies of the subquery.
+      expansion_.add_copy({4 * node_count});
+      fields[index] = &make_placeholder(
+          fields[index]->type, fmt::format("(SELECT quorate_single({}) FROM ({}))", rewriter_.render_range(fields[index]->range),
+                                           rewriter_.render_range(row.query->range)));
+    } else if (row.kind != ExpressionKind::kRow || !is_repeatable(*fields[index], cursor_)) {
       return;
+    }
   }
   const Token& symbol = cursor_.get_token(comparison.token_index);
   std::string range =
@@ -105,7 +117,8 @@ void Resolver::add_field_range(const Expression& comparison, std::span<Expressio
   if (symbol.is_any({">", ">=", "BETWEEN"})) add_bound(fields[1], fields[0]);
   if (symbol.is_any({"<", "<=", "BETWEEN"})) add_bound(fields[0], fields.back());
   if (symbol.is("IN") &&
-      std::ranges::none_of(std::span(comparison.operands).subspan(1), &Expression::reads_own_row))
+      (fields.size() - 1 <= kMaxCorrelatedValueCount ||
+       std::ranges::none_of(std::span(comparison.operands).subspan(1), &Expression::reads_own_row)))
     range += format_listed_integers(fields, rewriter_);
   if (is_null_safe_equality(comparison, cursor_)) range += format_nullable_range(*fields[0], *fields[1]);
   if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
@@ -146,8 +159,6 @@ bool Resolver::unify_with_integer_column(const Expression& comparison, std::span
   }
   // A subquery would make the call once, instead of once for each row.
   if (draws_value(comparison, cursor_)) return unify_operands();
-  // A list that reads a row would be built again for each row.
-  constexpr size_t kMaxCorrelatedValueCount = 4;
   if (values.size() > kMaxCorrelatedValueCount && std::ranges::any_of(values, &Expression::reads_own_row))
     return unify_operands();
   // Declared as a double, the column is not converted.

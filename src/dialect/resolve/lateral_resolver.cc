@@ -1,6 +1,6 @@
 // Resolves a LATERAL subquery in FROM. One that only joins, filters and computes is inlined, so that the
 // planner can join its tables by any condition. Any other runs for each outer row, as the argument of a
-// virtual table.
+// virtual table. So does a nested join whose LATERAL items read the tables before it.
 #include <fmt/ranges.h>
 
 #include "dialect/functions/row_functions.h"
@@ -49,7 +49,61 @@ bool has_condition_outside(const TokenCursor& cursor, TokenRange range) {
   return false;
 }
 
+bool has_right_join_after(const TokenCursor& cursor, uint32_t index) {
+  for (; index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).is_any({"RIGHT", "FULL"}) && cursor.get_token(index + 1).is_any({"JOIN", "OUTER"}))
+      return true;
+  }
+  return false;
+}
+
+// The text before a query that makes its rows the argument of kFunctionTableName. Four parentheses remain open.
+std::string format_pack_prefix(std::span<const std::string> values, bool must_repeat) {
+  return fmt::format("quorate_pack({}, 'packed_rows', 1, {}((SELECT quorate_pack_rows({}) FROM (", values.size(),
+                     must_repeat ? "quorate_reevaluate" : "", fmt::join(values, ", "));
+}
+
 }  // namespace
+
+void Resolver::resolve_lateral_join(TableReference& table, Scope& scope) {
+  const size_t first_index = scope.sources.size();
+  size_t& referenced_index = scope.progress.first_referenced_index;
+  const size_t earlier_referenced_index = std::exchange(referenced_index, SIZE_MAX);
+  resolve_join(*table.join, scope);
+  const bool reads_earlier_table = referenced_index < first_index;
+  referenced_index = std::min(referenced_index, earlier_referenced_index);
+  if (!reads_earlier_table) return;
+  TokenRange range = table.join->range;
+  while (cursor_.get_token(range.begin - 1).is("(") && cursor_.get_token(range.end).is(")") &&
+         !cursor_.get_token(range.begin - 2).is("FROM"))
+    range = {range.begin - 1, range.end + 1};
+  // SQLite resolves a join in parentheses without the tables before it. The parser has added those of a RIGHT JOIN.
+  if (range.begin == table.join->range.begin && !table.has_right_join()) return;
+
+  std::vector<std::string> values;
+  const std::span<Source> sources = std::span(scope.sources).subspan(first_index);
+  const std::string alias = fmt::format("quorate_join_{}_{}", range.begin, range.end);
+  for (Source& source : sources) {
+    for (const ResolvedColumn& column : source.columns) values.push_back(source.format_reference(column));
+    if (!source.is_null_extended) source.presence_test = source.format_presence_test();
+    if (!source.presence_test.empty()) values.push_back(source.presence_test);
+  }
+  ResolvedColumns scan_columns(values.size());
+  name_scan_columns(scan_columns, values.size(), range.begin, cursor_);
+  for (auto scan_column = scan_columns.begin(); Source& source : sources) {
+    for (ResolvedColumn& column : source.columns) {
+      column.substitute = alias + "." + (scan_column++)->sql_name;
+      column.folding = Folding::kNone;
+    }
+    source.has_rowid = false;
+    if (!source.presence_test.empty()) source.presence_test = alias + "." + (scan_column++)->sql_name;
+  }
+  const std::string join = rewriter_.render_range(table.join->range);
+  range.end = std::max(range.end, table.alias_range.end);
+  rewriter_.overwrite_range(range, fmt::format("{}({}{}))))) AS {}", kFunctionTableName,
+                                               format_pack_prefix(values, /*must_repeat=*/false), join, alias));
+  has_renamed_columns_ = true;
+}
 
 std::optional<Resolver::InlinedQuery> Resolver::split_plain_query(const Query& query,
                                                                   const QueryResult& result) {
@@ -92,7 +146,8 @@ void Resolver::resolve_lateral_query(TableReference& table, Source& source, Scop
   const TokenRange range = table.query->range;
   // Its condition needs an ON clause, and a trigger's * must follow its tables.
   const bool may_inline = cursor_.get_token(range.begin - 3).is_any({",", "JOIN"}) &&
-                          cursor_.get_token(range.begin - 2).is("LATERAL") && (!is_stored_ || is_view_);
+                          cursor_.get_token(range.begin - 2).is("LATERAL") && (!is_stored_ || is_view_) &&
+                          !(cursor_.get_token(range.begin - 3).is(",") && has_right_join_after(cursor_, range.end));
   has_renamed_columns_ |= may_inline;
   std::optional<InlinedQuery> inlined;
   source.columns =
@@ -116,16 +171,12 @@ void Resolver::resolve_lateral_query(TableReference& table, Source& source, Scop
   }
 
   std::vector<std::string> names;
-  std::ranges::transform(source.columns, std::back_inserter(names), &ResolvedColumn::sql_name);
+  for (const ResolvedColumn& column : source.columns) names.push_back(quote_identifier(column.sql_name));
   name_scan_columns(source.columns, names.size(), range.begin, cursor_);
   // See patches/sqlite/volatile-repeat.patch.
   const bool must_repeat = is_volatile && has_name(cursor_.get_text(range), kFunctionResultAlias);
   rewriter_.wrap_range({range.begin - 1, range.end}, std::string(kFunctionTableName), "");
-  rewriter_.wrap_range(
-      range,
-      fmt::format("quorate_pack({}, 'packed_rows', 1, {}((SELECT quorate_pack_rows({}) FROM (", names.size(),
-                  must_repeat ? "quorate_reevaluate" : "", quote_identifiers(names)),
-      "))))");
+  rewriter_.wrap_range(range, format_pack_prefix(names, must_repeat), "))))");
 }
 
 }  // namespace quorate::sql

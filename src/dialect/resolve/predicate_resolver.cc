@@ -149,7 +149,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
         cursor_.throw_unsupported(comparison.token_index, "comparing a field of a row in several types",
                                   "Cast that field of the first row.");
       }
-      add_field_range(comparison, fields, index, scope);
+      add_field_range(comparison, fields, index, expansion_.get_node_count() - earlier_node_count, scope);
       if (comparison.query == nullptr || array_index || !has_strict_typing()) {
         coercer_.unify_operands(fields, comparison.token_index);
       } else if (unify_with_integer_column(comparison, fields, scope)) {

@@ -204,6 +204,7 @@ class Resolver {
 
   // lateral_resolver.cc
   void resolve_lateral_query(TableReference& table, Source& source, Scope& scope);
+  void resolve_lateral_join(TableReference& table, Scope& scope);
   std::optional<InlinedQuery> split_plain_query(const Query& query, const QueryResult& result);
 
   // pairwise_comparison.cc
@@ -224,8 +225,8 @@ class Resolver {
   std::string format_nullable_range(const Expression& left, const Expression& right);
   // Adds the range that a comparison of rows implies, if its `fields` at `field_index` are an integer column
   // and doubles.
-  void add_field_range(const Expression& comparison, std::span<Expression* const> fields, size_t field_index,
-                       const Scope& scope);
+  void add_field_range(const Expression& comparison, std::vector<Expression*> fields, size_t field_index,
+ size_t node_count, const Scope& scope);
   // Like Coercer::unify_operands, but an integer column keeps its indexes against doubles. Returns true if
   // the operands after the first have become JSON arrays, whose elements the column must be compared with.
   bool unify_with_integer_column(const Expression& comparison, std::span<Expression* const> operands,

@@ -104,6 +104,7 @@ struct ColumnUse {
 struct BlockProgress {
   Clause clause = Clause::kOther;
   size_t reference_count = 0;
+  size_t first_referenced_index = SIZE_MAX;  // In Scope::sources.
   size_t aggregate_count = 0;
   std::vector<uint32_t> aggregate_token_indexes;
   size_t window_call_count = 0;

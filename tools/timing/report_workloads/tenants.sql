@@ -103,6 +103,19 @@ SELECT count(*) FROM (SELECT ref FROM payments ORDER BY id LIMIT 100000) p JOIN 
 SELECT p.id, l.id FROM payments p JOIN lines l ON l.ref = p.ref WHERE p.tenant_id = 1 ORDER BY p.id DESC, l.id LIMIT 10;
 -- any of a subquery's array
 SELECT count(*) FROM payments WHERE ref = ANY (ARRAY(SELECT ref FROM lines));
+-- duplicates in one tenant
+SELECT count(*) FROM payments p
+WHERE EXISTS (SELECT FROM payments o WHERE o.tenant_id = p.tenant_id AND o.parent_id = p.parent_id AND o.id < p.id);
+-- later rows
+SELECT count(l.id) FROM payments p LEFT JOIN lines l ON l.ref = p.ref AND l.id > p.id WHERE p.tenant_id = 1;
+-- narrow range and a common key
+SELECT count(*) FROM payments p LEFT JOIN lines l ON l.tenant_id = p.tenant_id AND l.id BETWEEN p.id AND p.id + 40
+WHERE p.tenant_id = 1 AND p.id < 20 * :scale;
+-- one tenant twice
+SELECT count(*) FROM payments p, lines l, payments o
+WHERE p.tenant_id = 1 AND o.tenant_id = 1 AND l.ref = p.ref AND l.amount = o.amount;
+-- in with the tenant
+SELECT count(*) FROM lines l WHERE ref IN (SELECT ref FROM payments p WHERE p.tenant_id = l.tenant_id);
 -- update by subquery
 UPDATE payments p SET state = (SELECT min(state) FROM lines l WHERE l.ref = p.ref) WHERE tenant_id = 1 AND id % 2 = 0 AND id < 90 * :scale;
 -- update from join
