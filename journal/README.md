@@ -101,6 +101,7 @@ Each file here records one design decision: the problem, the options that were t
 - [null-order](null-order.md): `ORDER BY` on several nullable columns.
 - [own-changes](own-changes.md): a statement never sees its own changes.
 - [join-indexes](join-indexes.md): no quadratic equality joins.
+- [hash-joins](hash-joins.md): hash tables that a join builds when it needs them, without statistics.
 - [report-speed](report-speed.md): hash aggregation, and the speed of reports.
 - [sqlite-patches](sqlite-patches.md): why SQLite is patched.
 - [sqlite-defects](sqlite-defects.md): four defects of SQLite 3.40, and how each was handled.

@@ -32,7 +32,8 @@ So a lateral subquery becomes a correlated scalar subquery that packs its rows i
 That made an equality join through `LATERAL` quadratic, because the subquery's tables were scanned for each outer row: a timeout at 3 s for 20,000 rows.
 A subquery that only joins, filters and computes is now inlined, and takes 11 ms against PostgreSQL's 6. Its condition moves into the `ON` clause, and its
 select list replaces the references. Under an outer join, a computed value is guarded by a test that the inner row is present. SQLite's own flattener could not
-be used, since it resolves a `FROM` subquery without its siblings' names. A subquery with grouping, a limit or a volatile call still runs for each outer row.
+be used, since it resolves a `FROM` subquery without its siblings' names. A subquery with grouping, a limit or a volatile call still runs for each outer row,
+but finds its rows in a [hash table](hash-joins.md). SQLite also resolves a join in parentheses without the tables before it. If one of its lateral items reads such a table, the whole join is packed like a subquery.
 
 ## Writes in `WITH`
 

@@ -59,15 +59,6 @@ The last two are the best of two on 12 CPUs that only low-priority builds shared
 
 A million distinct groups became slower, although PostgreSQL's time for it also varied from 460 to 733. The cause is not isolated.
 
-## What remains
+## What remained
 
-These are from `timing.reports --scale 50` on a busy machine, without link-time optimization, as a single run or the best of two. A ratio varies by about a third between runs.
-All 13 plain sums and groupings of `expenses` take at most 1.7 times PostgreSQL's time, and 500,000 distinct groups 0.9 to 1.2 times. These take over twice its time:
-
-| queries | ratio | cause |
-| --- | --- | --- |
-| 12 of the 22 reports of `orders`, which join several tables | up to 6.6 | The join order, and a B-tree search for each row where PostgreSQL has a hash join. After `ANALYZE`, 8 remain: "waiting suppliers" falls from 6.6 to 2.0 and "market share" from 4.8 to 1.4, but "trade between countries" rises from 5.5 to 8.4. |
-| 4 of the 14 joins without an index | 2.5 to 3 | An automatic index is a B-tree. They take 11 to 19 ms. |
-| 7 to 10 of the 38 queries of `expenses`: windows, `DISTINCT ON`, long `IN` lists, JSON and array tests | 2 to 3.8 | SQLite's sorter and temporary B-trees, and values that are parsed for each row. |
-
-A `LATERAL` subquery with grouping or a limit, or whose `FROM` reads the outer row, still runs for each outer row.
+At scale 50, 12 of the 22 reports of `orders` took over twice PostgreSQL's time, up to 6.6 times, and 8 did after `ANALYZE`. [Hash joins](hash-joins.md) followed.

@@ -76,7 +76,9 @@ class HashJoinTest : public testing::TestWithParam<int> {
                 "({0}.k = {1}.k AND {0}.id > 70 OR {1}.g = 1 AND {0}.k = {1}.k)"});
     const std::string range =
         choose({"1", "{0}.g = {1}.g", "{0}.g = {1}.g", "{0}.g = 0", "{0}.g IS {1}.g", "{0}.g IN (0, {1}.g)",
-                "{0}.g = {1}.g AND {0}.v > {1}.id % 3", "{0}.id > 9", "{0}.id < {1}.id", "{0}.id BETWEEN {1}.id - 60 AND {1}.v", "{0}.g = {1}.g AND {0}.id >= {1}.k", "{0}.g = {1}.g AND {0}.v <= {1}.v", "{0}.g IN (SELECT g FROM b)"});
+                "{0}.g = {1}.g AND {0}.v > {1}.id % 3", "{0}.id > 9", "{0}.id < {1}.id",
+                "{0}.id BETWEEN {1}.id - 60 AND {1}.v", "{0}.g = {1}.g AND {0}.id >= {1}.k",
+                "{0}.g = {1}.g AND {0}.v <= {1}.v", "{0}.g IN (SELECT g FROM b)"});
     const std::string filter = choose({"1", "1", "{0}.id % 3 > 0", "length({0}.v) = 2", "{1}.id > {0}.id",
                                        "NOT EXISTS (SELECT 1 FROM c z WHERE z.id = {1}.id + 100)"});
     return fmt::format(fmt::runtime(key + " AND " + range + " AND " + filter), inner, outer);
@@ -99,7 +101,7 @@ class HashJoinTest : public testing::TestWithParam<int> {
     const std::string direction = choose({"", "DESC", "NULLS LAST", "DESC NULLS FIRST"});
     return choose({
         "SELECT x.id, y.* FROM " + tables + where,
- "SELECT x.id, y.id FROM " + tables + " WHERE (" + outer + ".v IN (SELECT s.v" + subquery + "))",
+        "SELECT x.id, y.id FROM " + tables + " WHERE (" + outer + ".v IN (SELECT s.v" + subquery + "))",
         "SELECT x.id, y.id, t.id, t.d, t.w FROM " + tables + third_join + where,
         "SELECT x.id, count(*), max(t.id) FROM " + tables + third_join + where + " GROUP BY x.id",
         "SELECT x.id, y.id FROM " + tables + where + " ORDER BY x.id " + direction + ", y.id LIMIT 200",
@@ -136,7 +138,8 @@ TEST_P(HashJoinTest, HashTablesChangeNoResult) {
     const std::string query = make_query();
     run_sql("PRAGMA automatic_index = OFF");
     // A condition under IS TRUE gets no further terms from its IN.
-    Rows expected = run_sql(query.find("WHERE (") != std::string::npos && query.ends_with("))") ? query + " IS TRUE" : query);
+    Rows expected = run_sql(
+        query.find("WHERE (") != std::string::npos && query.ends_with("))") ? query + " IS TRUE" : query);
     run_sql("PRAGMA automatic_index = ON");
     hashed_count += std::ranges::any_of(run_sql("EXPLAIN QUERY PLAN " + query), [](const std::string& step) {
       return step.find("HASH INDEX") != std::string::npos || step.find("ROWS OF") != std::string::npos;
@@ -163,8 +166,9 @@ TEST_P(HashJoinTest, RepeatedRangeIsNotScannedForEachRow) {
        {"SELECT count(*) FROM t x LEFT JOIN t y ON y.tenant = x.tenant AND y.k = x.id",
         "SELECT count(*) FROM t x WHERE EXISTS (SELECT 1 FROM t y WHERE y.tenant = x.tenant AND y.k = x.id)",
         "SELECT count((SELECT min(id) FROM t y WHERE y.tenant = x.tenant AND y.k = x.id)) FROM t x",
-"SELECT count(*) FROM t x WHERE NOT EXISTS (SELECT 1 FROM t y WHERE y.tenant = x.tenant AND y.k = x.k AND y.id < x.id)",
-"SELECT count(*) FROM t x WHERE id IN (SELECT k FROM t y WHERE y.tenant = x.tenant)"}) {
+        "SELECT count(*) FROM t x WHERE NOT EXISTS (SELECT 1 FROM t y WHERE y.tenant = x.tenant AND y.k = "
+        "x.k AND y.id < x.id)",
+        "SELECT count(*) FROM t x WHERE id IN (SELECT k FROM t y WHERE y.tenant = x.tenant)"}) {
     sqlite3_stmt* statement = nullptr;
     ASSERT_EQ(sqlite3_prepare_v2(handle_.get(), query, -1, &statement, nullptr), SQLITE_OK);
     EXPECT_EQ(sqlite3_step(statement), SQLITE_ROW);

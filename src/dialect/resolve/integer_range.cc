@@ -96,9 +96,10 @@ void Resolver::add_field_range(const Expression& comparison, std::vector<Express
         find_volatility(cursor_.get_text(row.range), context_.schema) == Volatility::kNone) {
       // A range has up to four copies of the subquery.
       expansion_.add_copy({4 * node_count});
-      fields[index] = &make_placeholder(
-          fields[index]->type, fmt::format("(SELECT quorate_single({}) FROM ({}))", rewriter_.render_range(fields[index]->range),
-                                           rewriter_.render_range(row.query->range)));
+      fields[index] =
+          &make_placeholder(fields[index]->type, fmt::format("(SELECT quorate_single({}) FROM ({}))",
+                                                             rewriter_.render_range(fields[index]->range),
+                                                             rewriter_.render_range(row.query->range)));
     } else if (row.kind != ExpressionKind::kRow || !is_repeatable(*fields[index], cursor_)) {
       return;
     }

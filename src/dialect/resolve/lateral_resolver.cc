@@ -7,6 +7,7 @@
 #include "dialect/lower/function_calls.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/scan_columns.h"
+#include "dialect/syntax/right_join.h"
 #include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
@@ -51,16 +52,18 @@ bool has_condition_outside(const TokenCursor& cursor, TokenRange range) {
 
 bool has_right_join_after(const TokenCursor& cursor, uint32_t index) {
   for (; index < cursor.get_token_count(); ++index) {
-    if (cursor.get_token(index).is_any({"RIGHT", "FULL"}) && cursor.get_token(index + 1).is_any({"JOIN", "OUTER"}))
+    if (cursor.get_token(index).is_any({"RIGHT", "FULL"}) &&
+        cursor.get_token(index + 1).is_any({"JOIN", "OUTER"}))
       return true;
   }
   return false;
 }
 
-// The text before a query that makes its rows the argument of kFunctionTableName. Four parentheses remain open.
+// The text before a query that makes its rows the argument of kFunctionTableName. Four parentheses remain
+// open.
 std::string format_pack_prefix(std::span<const std::string> values, bool must_repeat) {
-  return fmt::format("quorate_pack({}, 'packed_rows', 1, {}((SELECT quorate_pack_rows({}) FROM (", values.size(),
-                     must_repeat ? "quorate_reevaluate" : "", fmt::join(values, ", "));
+  return fmt::format("quorate_pack({}, 'packed_rows', 1, {}((SELECT quorate_pack_rows({}) FROM (",
+                     values.size(), must_repeat ? "quorate_reevaluate" : "", fmt::join(values, ", "));
 }
 
 }  // namespace
@@ -77,8 +80,9 @@ void Resolver::resolve_lateral_join(TableReference& table, Scope& scope) {
   while (cursor_.get_token(range.begin - 1).is("(") && cursor_.get_token(range.end).is(")") &&
          !cursor_.get_token(range.begin - 2).is("FROM"))
     range = {range.begin - 1, range.end + 1};
-  // SQLite resolves a join in parentheses without the tables before it. The parser has added those of a RIGHT JOIN.
-  if (range.begin == table.join->range.begin && !table.has_right_join()) return;
+  // SQLite resolves a join in parentheses without the tables before it. The parser has added those of a RIGHT
+  // JOIN.
+  if (range.begin == table.join->range.begin && !has_right_join(table)) return;
 
   std::vector<std::string> values;
   const std::span<Source> sources = std::span(scope.sources).subspan(first_index);
@@ -90,7 +94,7 @@ void Resolver::resolve_lateral_join(TableReference& table, Scope& scope) {
   }
   ResolvedColumns scan_columns(values.size());
   name_scan_columns(scan_columns, values.size(), range.begin, cursor_);
-  for (auto scan_column = scan_columns.begin(); Source& source : sources) {
+  for (auto scan_column = scan_columns.begin(); Source & source : sources) {
     for (ResolvedColumn& column : source.columns) {
       column.substitute = alias + "." + (scan_column++)->sql_name;
       column.folding = Folding::kNone;
@@ -100,8 +104,9 @@ void Resolver::resolve_lateral_join(TableReference& table, Scope& scope) {
   }
   const std::string join = rewriter_.render_range(table.join->range);
   range.end = std::max(range.end, table.alias_range.end);
-  rewriter_.overwrite_range(range, fmt::format("{}({}{}))))) AS {}", kFunctionTableName,
-                                               format_pack_prefix(values, /*must_repeat=*/false), join, alias));
+  rewriter_.overwrite_range(range,
+                            fmt::format("{}({}{}))))) AS {}", kFunctionTableName,
+                                        format_pack_prefix(values, /*must_repeat=*/false), join, alias));
   has_renamed_columns_ = true;
 }
 
@@ -145,9 +150,10 @@ void Resolver::resolve_lateral_query(TableReference& table, Source& source, Scop
   const CallCounts earlier_counts = call_counts_;
   const TokenRange range = table.query->range;
   // Its condition needs an ON clause, and a trigger's * must follow its tables.
-  const bool may_inline = cursor_.get_token(range.begin - 3).is_any({",", "JOIN"}) &&
-                          cursor_.get_token(range.begin - 2).is("LATERAL") && (!is_stored_ || is_view_) &&
-                          !(cursor_.get_token(range.begin - 3).is(",") && has_right_join_after(cursor_, range.end));
+  const bool may_inline =
+      cursor_.get_token(range.begin - 3).is_any({",", "JOIN"}) &&
+      cursor_.get_token(range.begin - 2).is("LATERAL") && (!is_stored_ || is_view_) &&
+      !(cursor_.get_token(range.begin - 3).is(",") && has_right_join_after(cursor_, range.end));
   has_renamed_columns_ |= may_inline;
   std::optional<InlinedQuery> inlined;
   source.columns =

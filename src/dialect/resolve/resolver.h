@@ -226,7 +226,7 @@ class Resolver {
   // Adds the range that a comparison of rows implies, if its `fields` at `field_index` are an integer column
   // and doubles.
   void add_field_range(const Expression& comparison, std::vector<Expression*> fields, size_t field_index,
- size_t node_count, const Scope& scope);
+                       size_t node_count, const Scope& scope);
   // Like Coercer::unify_operands, but an integer column keeps its indexes against doubles. Returns true if
   // the operands after the first have become JSON arrays, whose elements the column must be compared with.
   bool unify_with_integer_column(const Expression& comparison, std::span<Expression* const> operands,

@@ -3,6 +3,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/parser.h"
+#include "dialect/syntax/right_join.h"
 
 namespace quorate::sql {
 namespace {
@@ -10,10 +11,6 @@ namespace {
 constexpr size_t kMaxJoinedTables = 64;  // SQLite's limit.
 
 }  // namespace
-
-bool TableReference::has_right_join() const {
-  return join != nullptr && (join->preserves_right || join->left.has_right_join());
-}
 
 bool Parser::is_at_join() const {
   return cursor_.peek_token().is_any({"JOIN", "NATURAL", "LEFT", "RIGHT", "FULL", "OUTER", "INNER", "CROSS"});
@@ -32,7 +29,7 @@ void Parser::parse_joins(QueryBlock& block) {
     }
     table = parse_join_chain(std::move(table), begin, table_count);
     // SQLite gives a comma the precedence of JOIN.
-    if (!block.tables.empty() && !is_comma_join && table.has_right_join())
+    if (!block.tables.empty() && !is_comma_join && has_right_join(table))
       rewriter_.wrap_range(cursor_.get_range_from(begin), "(", ")");
     block.tables.push_back(std::move(table));
   } while (cursor_.accept_token(","));

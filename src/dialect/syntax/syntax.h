@@ -133,8 +133,6 @@ struct TableReference {
   bool is_lateral = false;
 
   std::string get_visible_name() const { return alias.empty() ? name.substr(schema_prefix_size) : alias; }
-  // Whether it is a chain of joins, one of which is a RIGHT or FULL JOIN.
-  bool has_right_join() const;
 };
 
 struct Join {

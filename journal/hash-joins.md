@@ -1,0 +1,48 @@
+# Hash joins without statistics
+
+## Problem
+
+[Automatic indexes](join-indexes.md) had removed the quadratic joins between tables without indexes. But the planner has no statistics, and assumes that each search of an index gives ten rows.
+So it builds no automatic index after `WHERE tenant_id = 1`, and it trusts an index on a tenant or a status to find the inner rows. `timing.reports --workloads tenants` has such joins:
+20 of its first 47 statements met a timeout of 400 ms on 10,000 rows, and PostgreSQL took 5 to 25 ms for most. Grouped and limited `LATERAL` subqueries, which were thought to be the last quadratic forms, were not among them.
+
+Besides, 13 of the 22 reports of `orders` took over twice PostgreSQL's time. An `INT PRIMARY KEY` is no rowid, so each lookup descended two B-trees, and the table of failed keys was 12% of the profile.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| Sample the tables when a statement is prepared | A write, and any read that the master repeats, needs one plan on all nodes. The sample would have to be in the log, and a cached plan would be outdated. Not built. |
+| A hash table in place of the automatic index's B-tree | It makes no plan linear that was quadratic, since the planner does not choose that index. |
+| Hash only the rowids | It needs no copy of the row, but each match would search the table's B-tree. Not built. |
+| Let every inner loop hash its own rows once it has repeated itself | Chosen. It needs no estimate. The automatic index and a cache of unique lookups are special cases of it. |
+
+## Design
+
+The loop keeps its code. When it fills the table, its rows go there instead of to the body. When it replays, its cursors are redirected to a stored row, and all conditions are tested again.
+So a collision of hashes is harmless, outer joins need no code of their own, and the rows keep the loop's order, on which `ORDER BY` may rely.
+
+- A *range* is the rows for one set of the index's bounds, such as one tenant. It is filled on its second visit. So a small tenant never pays for a large one.
+- Filling may read twice as many rows as the loop has scanned. An `EXISTS` that ends early therefore never hashes a whole table.
+- A limit such as `o.id < p.id` would make each range new. Filling replaces it by the extreme value. If the key is then less selective than the limit was, the table is given up.
+- Those decisions count rows, so all nodes make them alike. That matters because computing a key can fail. The direct path runs the plain loop, and leaves the statement to SQLite where that would first hash.
+- Memory differs between nodes. A table that may not grow moves to a temporary B-tree, keyed by the hash and a sequence number, which gives the same rows in the same order.
+- The cache of a unique lookup stops growing instead. I first allowed it in writes too. But a trigger can change the cached row, and a node with a full cache would then have read the new one.
+
+Five smaller changes of the planner came from the same reports:
+
+| change | what it was for |
+| --- | --- |
+| Unique lookups are ordered by the conditions that they reach, and correlated subqueries follow them. | Their order changes no result, so it needs no estimate of sizes. |
+| A `GROUP BY` that can be hashed costs no sort. | The planner read a whole table in the order of an index, from random pages. |
+| Two searches for constants are not joined before the table that connects them. | Ten times ten rows looked cheap. |
+| An equality in all operands of an `OR`, and that of a correlated `IN`, become join keys. | Both were quadratic. |
+| Failed integer keys are bits, and a comparison recognizes a date without trying to read it as a number. | The profile. |
+
+## Results
+
+RESULTS
+
+## What remains
+
+REMAINS
