@@ -33,6 +33,7 @@ class CpuPlan {
   // Returns the number of reserved CPUs, which is at most get_worker_count(usage.cpu_count).
   size_t update(const Usage& usage, TimePoint now);
   // As of the last update.
+  bool owns_cpus() const { return owns_cpus_; }  // False if they are too few to reserve one.
   bool may_workers_poll() const { return may_workers_poll_; }
   bool may_network_poll() const { return may_network_poll_; }
 
@@ -51,5 +52,7 @@ class CpuPlan {
 
 // The workers that a pool should run at once: about half of the CPUs, since the other threads need the rest.
 size_t get_worker_count(size_t cpu_count);
+// The same for a follower, whose other threads need about one CPU. So even four CPUs have room for three.
+size_t get_replay_worker_count(size_t cpu_count);
 
 }  // namespace quorate
