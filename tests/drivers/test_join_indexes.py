@@ -125,9 +125,9 @@ def test_index_of_another_form_serves_a_join(connection, unique_name, key, value
 def test_index_serves_row_comparison_with_double(connection, unique_name, condition, expected_count):
     connection.execute(f"""
         CREATE TABLE {unique_name} (a BIGINT, b BIGINT, name TEXT, PRIMARY KEY (a, b));
-        INSERT INTO {unique_name} VALUES (4, 1), (5, 1), (5, 2), (9007199254740992, 1), (9007199254740993, 1);
-        CREATE TABLE {unique_name}_keys AS SELECT 5::float8 AS x""")
-    query = f"SELECT count(*), max(name) FROM {unique_name}_keys CROSS JOIN {unique_name} WHERE {condition}"
+        INSERT INTO {unique_name} VALUES (4, 1), (5, 1), (5, 2), (9007199254740992, 1),
+                                         (9007199254740993, 1)""")
+    query = f"SELECT count(*), max(name) FROM (SELECT 5::float8 AS x) k, {unique_name} WHERE {condition}"
     plan = connection.execute(f"EXPLAIN QUERY PLAN {query}").fetchall()
     assert any(row[3].startswith(f"SEARCH {unique_name} USING INDEX") for row in plan)
     assert connection.execute(query).fetchall() == [(expected_count, None)]

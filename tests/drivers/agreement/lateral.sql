@@ -29,5 +29,5 @@ SELECT u.id, n, r.id FROM users u, generate_series(10, 10 + u.id) n RIGHT JOIN r
 SELECT u.id, r.title, total FROM users u LEFT JOIN (reports r JOIN LATERAL (SELECT sum(amount) + u.budget AS total FROM expenses WHERE report_id = r.id) e ON true) ON r.user_id = u.id;
 SELECT u.id, j.* FROM users u JOIN (reports r LEFT JOIN LATERAL (SELECT amount FROM expenses WHERE report_id = r.id AND cents > u.id) e ON true) j ON j.user_id = u.id WHERE amount > 1 OR title > 'a';
 SELECT r.id, r.title, count(n) FROM users u, ((reports r CROSS JOIN LATERAL (SELECT u.id AS n) x) JOIN rates ON true) GROUP BY r.id;
-SELECT u.id, r FROM users u LEFT JOIN (reports r CROSS JOIN LATERAL (SELECT u.id AS n) x) ON r.user_id = n;
+SELECT u.id, r::text FROM users u LEFT JOIN (reports r CROSS JOIN LATERAL (SELECT u.id AS n) x) ON r.user_id = n;
 CREATE VIEW v AS SELECT u.id, r.title, e.amount FROM users u, LATERAL (SELECT id, title FROM reports WHERE user_id = u.id) r RIGHT JOIN expenses e ON e.report_id = r.id; ALTER TABLE reports RENAME title TO subject; TABLE v;
