@@ -41,8 +41,40 @@ Five smaller changes of the planner came from the same reports:
 
 ## Results
 
-RESULTS
+All times are from one node without link-time or profile-guided optimization, against PostgreSQL 18 after `ANALYZE`, without parallel workers. Quorate had no statistics. Builds shared the CPUs, so a single ratio varies by about a half.
+
+All statements of `tenants` now take 3 to 50 ms on 10,000 rows. The next table has the medians of three alternating runs at scale 50, in ms. Each run is the better of two executions.
+
+| workload or query | before | after | PostgreSQL |
+| --- | --- | --- | --- |
+| `orders`: the sum of each run | 3,264; 2,688; 3,003 | 2,058; 2,233; 2,203 | 1,328; 1,559; 1,585 |
+| `orders`: geometric mean of the ratios | 1.95 | 1.35 | |
+| `orders`: ratios above 2, of 22 | 10 | 4 | |
+| `billing`: ratios above 2, of 22 | 12 | 9 | |
+| market share | 191 | 43 | 38 |
+| waiting suppliers | 301 | 98 | 70 |
+| receipts by amount | a timeout at 3,000 | 20 | 26 |
+| trial balance | 421 | 140 | 162 |
+| large orders | 84 | 193 | 126 |
+| days to pay | 72 | 106 | 99 |
+
+The changes were not timed one by one, apart from the cost of `GROUP BY`: "trial balance" took 418 ms and "large orders" 73 with all others. That is a trade-off. The second groups by a key in the table's own order, where the index is
+better, and the planner cannot tell the two cases apart. The hash table's worst case is the milder one, most of all for data that is not in memory. "days to pay" looks up most keys once or twice, which probably makes its cache a loss.
+
+`billing` was written after the hash tables were finished, and first run without any tuning. Then 6 of its 22 reports took over twice PostgreSQL's time at scale 10, and 4 at scale 100. The worst were 3.5 times at both sizes.
+The worst at scale 100, "trial balance", led to the cost of `GROUP BY`. I had planned to give SQLite the page store's buffers without a copy instead. But the copy was only 23% of that query's profile, and finding the pages 25%, so it was not built.
 
 ## What remains
 
-REMAINS
+| queries | ratio | cause |
+| --- | --- | --- |
+| "invoices of a tier", "largest by country", "orders by customer" | 3 to 4 | An index leads to rows on random pages, each of which SQLite copies. Only the tables' sizes would tell that a scan is better. |
+| "recurring revenue" | 4 | It joins by inequalities, and converts a date to a timestamp for each pair of rows. |
+| "local suppliers", "trade between countries" | 3 | The largest table is scanned first, and each row needs two or three lookups before a condition applies. |
+| windows, `DISTINCT ON`, JSON operators, long `IN` lists | 2 to 3.4 | SQLite's sorter and temporary B-trees, and values that are parsed for each row. |
+
+These joins are still quadratic without an index on their key:
+
+- The key is an array or a row, which have no hash function, and the planner expects few outer rows.
+- The inner side of the key is a subquery.
+- Indexes serve an `OR` beside the key, and the planner expects few outer rows.

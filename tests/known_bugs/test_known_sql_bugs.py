@@ -24,3 +24,14 @@ def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_n
                                   parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
         INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))
+
+
+@pytest.mark.parametrize("condition", [
+    "b.tags = a.tags", "(SELECT max(id) FROM {} WHERE id = b.n) = a.n",
+    "b.n = a.n AND (b.tenant = 1 OR b.id > 9 AND b.id < 99)"])
+def test_join_of_one_tenant_hashes_its_key(connection, unique_name, condition):
+    connection.execute(f"""CREATE TABLE {unique_name} (id INT PRIMARY KEY, tenant INT, n INT, tags TEXT[]);
+                           CREATE INDEX ON {unique_name} (tenant)""")
+    plan = str(connection.execute(f"""EXPLAIN QUERY PLAN SELECT b.id FROM {unique_name} a
+        LEFT JOIN {unique_name} b ON {condition.format(unique_name)} WHERE a.tenant = 1""").fetchall())
+    assert "HASH" in plan or "AUTOMATIC" in plan
