@@ -101,6 +101,7 @@ Each file here records one design decision: the problem, the options that were t
 - [null-order](null-order.md): `ORDER BY` on several nullable columns.
 - [own-changes](own-changes.md): a statement never sees its own changes.
 - [join-indexes](join-indexes.md): no quadratic equality joins.
+- [hash-joins](hash-joins.md): hash tables that a join builds when it needs them, without statistics.
 - [report-speed](report-speed.md): hash aggregation, and the speed of reports.
 - [sqlite-patches](sqlite-patches.md): why SQLite is patched.
 - [sqlite-defects](sqlite-defects.md): four defects of SQLite 3.40, and how each was handled.
@@ -108,6 +109,8 @@ Each file here records one design decision: the problem, the options that were t
 ## Schema and catalog
 
 - [catalog](catalog.md): the stored catalog.
+- [untried-tools](untried-tools.md): what further ORMs and drivers needed, such as table locks, index methods and writes to views.
+- [restored-sources](restored-sources.md): dumps of the definitions of earlier releases.
 - [create-table-as](create-table-as.md): the column types of `CREATE TABLE … AS`.
 - [key-options](key-options.md): deferrable unique keys, and `NULLS NOT DISTINCT`.
 - [temporary-tables](temporary-tables.md): temporary tables and the search path.
