@@ -4,15 +4,12 @@
 #include "base/sqlstate.h"
 #include "dialect/syntax/lowering.h"
 #include "dialect/syntax/parser.h"
+#include "dialect/syntax/right_join.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr size_t kMaxJoinedTables = 64;  // SQLite's limit.
-
-bool has_right_join(const TableReference& table) {
-  return table.join != nullptr && (table.join->preserves_right || has_right_join(table.join->left));
-}
 
 }  // namespace
 
