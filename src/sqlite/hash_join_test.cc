@@ -1,7 +1,7 @@
 // Random joins give the same rows with the hash tables of patches/sqlite/join-with-hash-table.patch as with
 // plain scans, and the same order whenever a table moves to its temporary file.
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sqlite3.h>
 
 #include <algorithm>
@@ -166,8 +166,7 @@ TEST_P(HashJoinTest, RepeatedRangeIsNotScannedForEachRow) {
        {"SELECT count(*) FROM t x LEFT JOIN t y ON y.tenant = x.tenant AND y.k = x.id",
         "SELECT count(*) FROM t x WHERE EXISTS (SELECT 1 FROM t y WHERE y.tenant = x.tenant AND y.k = x.id)",
         "SELECT count((SELECT min(id) FROM t y WHERE y.tenant = x.tenant AND y.k = x.id)) FROM t x",
-        "SELECT count(*) FROM t x WHERE NOT EXISTS (SELECT 1 FROM t y WHERE y.tenant = x.tenant AND y.k = "
-        "x.k AND y.id < x.id)",
+        "SELECT sum(NOT EXISTS (SELECT 1 FROM t WHERE k = x.k AND tenant = x.tenant AND id < x.id)) FROM t x",
         "SELECT count(*) FROM t x WHERE id IN (SELECT k FROM t y WHERE y.tenant = x.tenant)"}) {
     sqlite3_stmt* statement = nullptr;
     ASSERT_EQ(sqlite3_prepare_v2(handle_.get(), query, -1, &statement, nullptr), SQLITE_OK);
@@ -175,6 +174,25 @@ TEST_P(HashJoinTest, RepeatedRangeIsNotScannedForEachRow) {
     EXPECT_EQ(sqlite3_column_int(statement, 0), row_count);
     EXPECT_LT(sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, 0), 150 * row_count) << query;
     sqlite3_finalize(statement);
+  }
+}
+
+TEST_P(HashJoinTest, CacheOfUniqueKeyChangesNoResult) {
+  const std::string query = fmt::format(
+      "SELECT x.i, y.* FROM (WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "
+      "SELECT i FROM n) x LEFT JOIN u y ON y.id = {} AND y.g = 0",
+      25'000, GetParam() % 3 == 0 ? "x.i - 1100" : "nullif(x.i * 7 % 170, 9)");
+  run_sql(
+      fmt::format("CREATE TABLE u (id {} PRIMARY KEY, g, v); INSERT OR IGNORE INTO u SELECT id, g, v FROM a "
+                  "UNION ALL SELECT id, g, v FROM b; PRAGMA automatic_index = OFF",
+                  choose({"INT", "INTEGER"})));
+  const Rows expected = run_sql(query);
+  run_sql("PRAGMA automatic_index = ON");
+  EXPECT_THAT(run_sql("EXPLAIN QUERY PLAN " + query),
+              testing::Contains(testing::HasSubstr("CACHE ROWS OF y")));
+  for (const int growth_count : {0, 2, INT32_MAX}) {
+    remaining_growth_count = growth_count;
+    EXPECT_EQ(run_sql(query), expected);
   }
 }
 
