@@ -61,6 +61,38 @@ TEST_F(CatchUpTest, VotersThatWritesWaitForTakeDifferentSources) {
               testing::UnorderedElementsAre(get_node("a1").get_id(), get_node("a2").get_id()));
 }
 
+TEST_F(CatchUpTest, NodeThatIsBehindTheLogTooIsNoSource) {
+  size_t choice_count = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    cluster_.emplace(seed, kSixVoters);
+    cluster_->environment.options.log_tail_bytes = 0;
+    start_and_settle(kSixVoters);
+    cluster_->set_write_load(10ms, 8 * kKiB);
+    for (const auto& [name, duration] : {std::pair("c1", 300ms), std::pair("c2", 3000ms)}) {
+      cluster_->isolate_nodes(name);
+      cluster_->run_for(duration);
+    }
+    for (Node* node : cluster_->get_all_nodes()) node->write_checkpoint();
+    get_network().heal_all_links();
+    cluster_->isolate_nodes("c2");  // So it does not learn that it needs a snapshot.
+    Node& node = get_node("c1");
+    const NodeId neighbor_id = get_node("c2").get_id();
+    const auto get_source = [&, min_index = node.get_applied_index() + 1](NodeId preferred) {
+      return node.get_core().get_snapshot_source(min_index, preferred);
+    };
+    ASSERT_TRUE(cluster_->run_until(
+        [&] { return node.get_core().get_role() == consensus::Role::kRecovering && get_source({}); }, 5s));
+    get_network().heal_link(node.get_id(), neighbor_id);
+    get_network().heal_link(neighbor_id, node.get_id());
+    cluster_->run_until(
+        [&] { return node.get_snapshot_count() > 0 || get_source(neighbor_id) == neighbor_id; }, 5s);
+    if (node.get_snapshot_count() > 0) continue;
+    ++choice_count;
+    EXPECT_NE(get_source({}).value_or(neighbor_id), neighbor_id);
+  }
+  EXPECT_GT(choice_count, 0);
+}
+
 TEST_F(CatchUpTest, SourceIsTheNearestCurrentNodeButNotTheMaster) {
   for (const auto& [names, expected_source] : {std::pair("b1", "b2"), std::pair("b1 b2", "a2")}) {
     fall_behind(names);
