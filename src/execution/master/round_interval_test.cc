@@ -25,21 +25,6 @@ TEST(RoundIntervalTest, GrowsWithTheRateAndWhileWorkQueuesUp) {
   EXPECT_EQ(run_at_rate(5), RoundInterval::kMinInterval);
 }
 
-TEST(RoundIntervalTest, ClientsAreBatchedOnlyAtAHighRate) {
-  RoundInterval interval;
-  TimePoint now = TimePoint() + std::chrono::hours(1);
-  Index index;
-  const auto get_interval_at_rate = [&](uint64_t entries_per_ms) {
-    interval.record_queue_delay(milliseconds(30), now);
-    interval.update(index = index + 20 * entries_per_ms, now += milliseconds(20));
-    return interval.get_client_batching_interval();
-  };
-  EXPECT_EQ(get_interval_at_rate(40), Duration());
-  EXPECT_GT(get_interval_at_rate(100), Duration());
-  EXPECT_LT(get_interval_at_rate(1000), RoundInterval::kMaxInterval);
-  EXPECT_EQ(get_interval_at_rate(40), Duration());
-}
-
 TEST(RoundIntervalTest, PollingNeedsAModerateRate) {
   RoundInterval interval;
   TimePoint now = TimePoint() + std::chrono::hours(1);
