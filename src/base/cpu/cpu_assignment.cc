@@ -57,7 +57,6 @@ struct alignas(64) PollingState {
 
 PollingState polling;
 std::atomic<bool> is_shedding_load = false;
-std::atomic<Duration> client_batching_interval{};
 std::atomic<double> stolen_share = 0;
 std::atomic<size_t> reserved_cpu_count = 0;
 thread_local size_t current_worker_index = kNoWorker;
@@ -409,14 +408,6 @@ void set_polling_beneficial(bool is_beneficial) {
 
 void set_shedding_load(bool is_shedding) {
   is_shedding_load = is_shedding;
-}
-
-void set_client_batching_interval(Duration interval) {
-  if (client_batching_interval.load() != interval) client_batching_interval = interval;
-}
-
-Duration get_client_batching_interval() {
-  return client_batching_interval;
 }
 
 bool may_worker_poll() {

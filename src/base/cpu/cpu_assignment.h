@@ -53,9 +53,6 @@ void register_network_thread();
 // Whether the load is high enough to spend spare CPU time on latency, and low enough to have some.
 void set_polling_beneficial(bool is_beneficial);
 void set_shedding_load(bool is_shedding);  // See CpuPlan::Usage.
-// How long the front end lets requests and results accumulate, since CPU time is short. Usually 0.
-void set_client_batching_interval(Duration interval);
-Duration get_client_batching_interval();
 // Whether the calling worker, or the network thread, should now poll for work instead of sleeping.
 bool may_worker_poll();
 bool may_network_poll();

@@ -34,22 +34,16 @@ class RoundInterval {
     sampled_at_ = now;
     sampled_index_ = index;
     interval_ = kMinInterval + std::chrono::duration_cast<Duration>((kMaxInterval - kMinInterval) * load);
-    client_batching_interval_ = std::chrono::duration_cast<Duration>(kMaxClientBatchingInterval * load);
     if (now < queued_until_) interval_ = std::max(interval_, queued_interval_);
     if (rate >= kMinPollingRate && rate <= kMaxShortRoundRate && now >= queued_until_)
       polls_until_ = now + kPollingMemory;
     return interval_;
   }
 
-  // The least time between two wake-ups of a front end's thread. It follows the log's rate alone, because a
-  // queue with another cause must not slow a client that waits for each reply.
-  Duration get_client_batching_interval() const { return client_batching_interval_; }
-
   // See CpuPlan.
   bool benefits_from_polling(TimePoint now) const { return now < polls_until_; }
 
  private:
-  static constexpr Duration kMaxClientBatchingInterval = std::chrono::microseconds(1500);
   static constexpr Duration kSampleDuration = std::chrono::milliseconds(20);
   static constexpr Duration kMinQueueDelay = std::chrono::milliseconds(8);
   static constexpr Duration kQueueMemory = std::chrono::milliseconds(50);
@@ -66,7 +60,6 @@ class RoundInterval {
   TimePoint polls_until_;
   Index sampled_index_;
   Duration interval_ = kMinInterval;
-  Duration client_batching_interval_{};
 };
 
 }  // namespace quorate::execution
