@@ -101,11 +101,74 @@ I expected the instruction cache and the wake-ups to explain why a statement tak
 The three bold rows have not run together, nor with the profile-guided build and the replay that does not wait for its turn. The rule that ends the reservation has only unit tests, and `block-overload` has not run since.
 `timing shapes` and `timing drivers` have not been compared with e1da65a: the machine for that run lacked the tests' Python packages.
 
-## What stands in the way
+## A third pass
+
+### A block's latency by request
+
+The default build of 7f4f34cf merged with 03efb117, on six nodes and 32 idle CPUs without steal, one run of 8 s at each rate. A temporary patch made the generator time each request. These are p50/p99 in ms, in the near site.
+
+| request | 30,000, first second | 30,000, later | 40,000, later |
+| --- | --- | --- | --- |
+| the wait for a connection | 0.1/71 | 0.1/0.4 | 0.1/1.0 |
+| `BEGIN` | 0.5/18 | 0.2/2.1 | 0.5/4.3 |
+| `SET LOCAL` | 0.6/64 | 0.3/3.9 | 0.6/11 |
+| the first `INSERT`, with the read index | 17.6/123 | 15.1/25 | 19.3/56 |
+| the upsert | 1.0/51 | 0.5/4.1 | 1.1/12 |
+| `enqueue_unique` | 0.8/50 | 0.4/3.9 | 0.9/12 |
+| `COMMIT` | 22.2/61 | 17.4/35 | 29.4/99 |
+| the block | 44.7 | 34.8/62 | 53.9/147 |
+
+- **The median is replay.** The four short requests take 1.4 ms. The other 12.5 ms above the floor are in the two that wait for replay on other nodes and on the block's own. A follower's workers run for 32 µs a block, and wait for a CPU for 20 more.
+- **The idle cores are the clients'.** At 30,000 a follower uses 2.9 of its 4 CPUs, and at 40,000 it uses 3.4. The kernel also wakes threads on busy CPUs while others are idle.
+- **The p99 of a short run is the step.** Over the whole run it was 226 in that site.
+
+### Switches
+
+Each switch was drawn at random for every 400 ms of a 50 s run. These are the changes of the p50 and p99 in the two near sites, in percent, by regression on the logarithms. The standard errors are 4 and 5 at 30,000, and 10 and 12 at 38,000, where the harmful switches overloaded the cluster.
+
+| switch | 30,000 | 38,000 | verdict |
+| --- | --- | --- | --- |
+| the first worker on one CPU, which others may use too | -10, -12 | -19, -17 | now the default |
+| one worker in place of two | +23, +29 | +47, +24 | |
+| each `pgwire` thread on one CPU | +17, +17 | +39, +41 | |
+| the read index at the end of the log | +2, 0 | 0, +7 | The [lower index](block-round-trips.md#a-lower-read-index) gains nothing that this resolves. |
+| rounds of at least 1.2 ms | -2, -4 | 0, -4 | |
+| `pgwire` sleeps to a tick of 150 µs | -1, -1 | +9, +11 | |
+| the generator sleeps to its tick | +2, -2 | +18, +18 | |
+| `TCP_QUICKACK` off after a slow reply, which spares the far site two packets a block | +5, +8 | +16, +11 | It saved about 1% of the CPU time. |
+| no `BlockPermits` at a block's start | -3, +2 | +18, +12 | |
+| 1.5 ms of statements in a round, in place of 0.3 | +1, 0 | -8, -11 | |
+
+I expected admission to hold blocks back after the step. Without its limit, the p99 at 40,000 was 383 and 178 in the two near sites, against 395 and 160.
+
+### The step
+
+| change | evidence |
+| --- | --- |
+| A surge of the front end's usage ends the reservation of CPUs at the next sample. | At 2,000 a second a node reserves two of its four CPUs, or three of five, and the smoothed usage takes five samples to end that. On a busy machine, where nothing is reserved, the near sites' first second was no worse than the later ones. **The change was not timed.** |
+| A node reserves at least 8,192 job IDs. | At the step, a far node's last quarter of a range lasted for less than a round trip. Each waiting statement then took a new thread and a new SQLite connection, and `enqueue_unique` had twice the p99 of the other short requests. In two pairs of local runs that node had 58 and 79 `read` threads before, and 48 and 31 after, with no gain in latency on that busy machine. |
+
+### sysbench
+
+One run each on the idle machine, with 100,000 rows and uniform keys unless stated.
+
+| clients | commits a second | attempts that conflict | mean time of an attempt, ms |
+| --- | --- | --- | --- |
+| 1 | 43 | 0 | 23.2 |
+| 64 | 1,649 | 22% | 30 |
+| 64, with `session` consistency | 1,922 | 29% | 24 |
+| 256 | 1,342 | 53% | 89 |
+| 64, skewed keys | 238 | 88% | 31 |
+
+The master compares results, so each 40001 there means that a query or a row count has changed. Committing such a block at its snapshot's position in the order would need to know of every later read on every node.
+A newer snapshot would show uncommitted rows. So none of these conflicts is avoidable under the promises, and the 10 ms between any committed snapshot and the master bound them from below.
+
+## What remains
 
 - **The kernel.** A block is twelve packets. Their cost in the node and the generator is about 170 µs, or seven cores at 40,000 a second.
 - **The tail.** A block waits for a read index and a commit. At 12,000 a second their medians are 12.0 and 12.6 ms, and the goal allows 30 for the p99 of their sum and four more requests.
 - **One round trip** needs a stale reply to the first write, or a clock. See [block-round-trips.md](block-round-trips.md#one-round-trip).
+- **A retry's parameter types.** A client asks for them before it sends the request ID, which is usually a parameter. A new request needs the new types, so the node cannot answer with the old ones.
 - **sysbench with uniform keys.** Two round trips and twenty requests allow 64 clients about 2,400 attempts a second. A fifth of them conflict, also now that the key is the rowid: an attempt reads 400 rows, and about 30 others commit
   between its snapshot and its own commit. PostgreSQL under read committed needs one round trip and validates nothing.
 - **sysbench with skewed keys.** A commit changes a row that a concurrent block has read about one time in three, and a snapshot is at least a round trip behind the master. That allows a few hundred commits a second at any speed.
