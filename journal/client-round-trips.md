@@ -13,7 +13,14 @@ It took 14% of the front end's time in `burst`, which is more than the reads the
 
 A statement of that batch takes 13 µs in SQL and about as much in the session. Two thirds of the front end's samples are in the kernel, sleeping and waking. One binary's batch took from 50 to 210 ms, by where the kernel put the two threads.
 
-So after eight requests of one connection, each within 200 µs of the last reply, the thread polls for the next one for that long (`RequestLoopDetector`). Any other event ends that, so a loaded node never polls, nor does one whose client is far away.
+Commit de420fd0 polled for up to 200 µs after eight such requests of one connection. Switched at random in each second, on a busy machine, the batch's statements took 38, 53 and 68 ms at the quartiles with it, and 38, 43 and 87 without.
+That shows no gain, so it was removed. An idle machine, whose CPUs halt, might show one; that run failed for a missing driver.
+**The regressions of psycopg2's and SQLAlchemy's batches are neither explained nor fixed.** The cached lookup above saves them only one query a block.
+
+## Collecting requests near the peak
+
+Commit cd4a8953 let the front end sleep for up to 1.5 ms between rounds, without watching its sockets, above 50,000 entries a second. On two nodes of a busy machine that saved 7% of its CPU time.
+On six nodes of an idle one, at 90,000 a second and switched in each second, it saved 0.01 ± 0.06 of 2.4 CPUs, and the saturated rate was the same. A busy thread already finds several requests in each round. It was reverted.
 
 ## Logins and prepared statements
 
@@ -21,3 +28,4 @@ They are no slower. A login takes one read index, and so does the Parse of a nam
 An unoptimized e1da65a took 25.2 and 14.3. My guess that the Parse's round trip was new was wrong.
 
 `pgbench` does both synchronously, so a thread with 200 clients needs 4 s to log in, and stops for 2 s for each statement that it prepares. A run of 5 s measured only that, and a few percent decided which part it saw.
+The tool now gives `pgbench` a thread for each eight clients, and takes the latencies from the second half of the runs. Three prepared shapes then held their rates for 15 s.

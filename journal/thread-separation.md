@@ -57,3 +57,39 @@ Means of the writes around the median, in ms over the floor, with the kept layou
 
 The flush is the largest part. An append takes three requests to the disk (the data, the inode and the flush), and a batch first waits for half of the previous append.
 Overlapping two appends would let a crash keep a later frame without the earlier one, which recovery takes for damage ([log-format.md](log-format.md)).
+
+## The finished change
+
+Commit 01a17bf2 (not on the main branch) is the default build with switches and traces, on another idle Zen 3 machine with at most 0.15 CPUs stolen. Each row is one run. Latency is in ms, in the master's site.
+
+| run | p50 | p99 | target |
+| --- | --- | --- | --- |
+| `burst`, 60 s, the first run after the build | 13.6 | 24.6 | 17: **missed** |
+| `burst`, 54 s, with the switches below drawn in each second | 13.5 | 17.1 | |
+| `lossy --seconds 14`, at 0.1% and 1% | | 18.1; 18.6 | 20 and 50: met. The far site has 82 at 0.1% |
+| `connections --seconds 12` | | 22.7; 41.8 while all reconnect, in 8.8 s | 15: missed. 50 and 10 s: met |
+| an idle node, percent of a core | | 1.5 to 1.8 on five nodes, and 2.02 on the sixth | 2: missed by that one |
+
+In the first run, the disk stalled for 0.4 s, which was over half of the slowest 1%. Its other seconds were worse than the second run's too, at 17 to 28 against 16 to 21.
+The build's writes and memory that the host had not yet backed are likely causes; neither is proved. The earlier miss of `lossy` came from a phase of 5 s, in which each connection's first loss is over 1% of the time.
+
+| change from the default, over 51 seconds; standard errors 0.06 and 0.4 | p50 | p99 |
+| --- | --- | --- |
+| no separation | +0.10 | +0.98 |
+| the network thread has no CPU of its own | +0.10 | +0.86 |
+| the log's thread may use that CPU too | +0.04 | +0.82 |
+| `heap_reserve` preempts when it wakes | +0.04 | +0.27; +1.3 ± 0.6 in the far site |
+| `apply` among the background threads | −0.10 | −0.25; not kept, since reads would wait behind `heap_reserve` |
+| all heavy background threads are `SCHED_BATCH` | −0.08 | −0.25; not kept |
+| separation on four CPUs, in the far site | 0.02 | −0.8 ± 0.6; not kept |
+
+So the separation gains about 1 ms at p99 in both experiments, and its gain at the median was not repeated.
+
+An idle node's pings now travel with heartbeats and with the replies to other pings. On a busy machine, that took the master's network thread from 220 to 250 wake-ups a second to under 200, and changed little on the followers. No gain in CPU time was resolved there.
+
+## What remains
+
+- The master's foreground threads are near their limit at 40,000 a second. It had the network level for 57% of that first run, and the followers for over 80%.
+- The flush and the master's queue are 1.9 of the median's 3.0 ms over the floor, from submission to commit.
+- In `connections` the front end takes 0.7 to 0.8 CPUs, half of it in the kernel, so no level applies.
+- `catch-up` and `site-loss` were not run again. Their quorums include the far site, whose four-CPU nodes have no separation.
