@@ -43,7 +43,10 @@ Five smaller changes of the planner came from the same reports:
 
 All times are from one node without link-time or profile-guided optimization, against PostgreSQL 18 after `ANALYZE`, without parallel workers. Quorate had no statistics. Builds shared the CPUs, so a single ratio varies by about a half.
 
-All statements of `tenants` now take 3 to 50 ms on 10,000 rows. The next table has the medians of three alternating runs at scale 50, in ms. Each run is the better of two executions.
+All 52 statements of `tenants` now take 3 to 51 ms on 10,000 rows. On 200,000 rows their median is 0.4 s and the slowest, a `MERGE`, takes 2.8 s.
+A node of 256 MiB, whose tables spill beyond 1 MiB, takes a median of 0.35 s on 60,000 rows, and peaks at 145 MiB.
+
+The next table has the medians of three alternating runs at scale 50, in ms. Each run is the better of two executions.
 
 | workload or query | before | after | PostgreSQL |
 | --- | --- | --- | --- |
