@@ -77,7 +77,7 @@ No variant was better than the defaults. At 85,300 for 30 s, the p99 was 57, and
    This guest kernel packs the threads that it wakes onto busy CPUs. The third replay worker had no reserved CPU and could run on any, including those of the first two.
 3. **A near follower stalls for 10 to 40 ms,** and the quorum needs all three. [thread-separation.md](thread-separation.md) traces that to the clearing of huge pages.
 
-**Capacity does not fall past saturation.** The 60,500 above is goodput, which counts only replies within 1 s. At 140,000 offered, the seconds after the first acknowledged 94,000 to 114,000, and the backlog waited in the generator.
+**Capacity did not fall past saturation in these short runs.** The 60,500 above is goodput, which counts only replies within 1 s. At 140,000 offered, the seconds after the first acknowledged 94,000 to 114,000, and the backlog waited in the generator.
 
 ## Prefetches, and TLB misses
 
@@ -91,11 +91,24 @@ The profile looks flat by function, but single instructions had most of several 
 
 With the programs sharing one CPU, the first change saved 1.3% on the master and 1.2% on a follower. The second saved nothing there, and I have only its shares as evidence.
 
-## Spreading the threads
+## Spreading the threads gained nothing
 
-Against the second cause, `ThreadSeparation` has a level for the loads at which its others end. Each worker, the network thread and the front end then have different CPUs; on four, the network thread shares the third worker's.
-The remaining threads use any CPU that is not reserved. A front end on one CPU cannot show how much more it needs, and pinning it made transaction blocks slower. So the level requires that the workers use over 1.5 CPUs
-and twice the front end's time, that the front end fills under 90% of its CPUs, and that no write is refused.
+Against the second cause, commit 7bd90373 put each worker, the network thread and the front end on different CPUs under a high load of writes. On four CPUs, the network thread shared the third worker's.
+It ran in the default build on another Zen 3 host, with at most 0.6 CPUs stolen: `burst --rate 115000` for 8 s. The first two rows alternated.
+
+| variant | thousands acknowledged a second, after the first |
+| --- | --- |
+| as before | 86; 86; 92 |
+| spread | 87; 86; 92 |
+| spread, with three reserved CPUs of five | 84 |
+| spread, with two replay workers on four CPUs | 92; the far followers' workers took 20.7 µs instead of 24 to 25 |
+
+So the layout is deleted. My guess that idle CPUs beside queued threads were usable capacity is unconfirmed. Two replay workers on four CPUs deserve three alternating runs.
+
+The workers took 28 to 31 µs on the master there, and 25 to 27 on a near follower, against 22 to 25 and 18 to 20 on the first host. The two runs differ in both host and commit, so I cannot exclude that a change in between has a part in that.
+At 105,000 offered for 30 s, it acknowledged 78,000 to 82,000. `append` acknowledged 46,000, at 19.8 µs on the master and 22 to 24 on the followers, which were 138 ms behind.
+
+## The first worker keeps its CPU
 
 While no CPU is reserved, the first worker stays on one CPU, which other threads may use too. In `blocks`, with that switch drawn anew every 400 ms (commit 1ab22633, not on the main branch),
 it lowered the p50 and p99 by 10 and 12% at 30,000 a second, and by 19 and 17% at 38,000. The standard errors were 4 to 12 points.
@@ -112,5 +125,6 @@ So 120,000 with a p99 of 50 ms needs about a fifth less CPU time, a faster host,
 | prefetch the key of `enqueue_unique`, and know absent keys without RocksDB | 2.3% and 2.8%, on the master |
 | a search hint also lists its pages' versions, which saves three dependent loads for each | 2% |
 | for `append`, a second worker decodes and descends while the first executes | 14%, less 3 to 10% for the cache lines that move at each turn, and a CPU that spins |
+| a follower's run at the front also takes the entries that other workers have finished, which now cut a chain into short runs | up to 10% of the rate: on `append`, three workers replay 65,000 a second and one 72,000 |
 | for `append`, a second worker runs the jobs | 7% |
 | a compiler profile for the front end and the network thread | Half of their time is the kernel's. 13% of the front end's path of writes is 0.2 µs, for a second training program in every build. |

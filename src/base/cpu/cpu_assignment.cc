@@ -113,10 +113,9 @@ class Assignment {
     pthread_getcpuclockid(pthread_self(), &network_thread_.clock_id);
   }
 
-  void add_foreground_thread(ForegroundRole role) {
+  void add_foreground_thread() {
     const std::lock_guard lock(mutex_);
-    Worker& thread = foreground_threads_[gettid()] = {.is_front_end = role == ForegroundRole::kFrontEnd};
-    pthread_getcpuclockid(pthread_self(), &thread.clock_id);
+    pthread_getcpuclockid(pthread_self(), &foreground_threads_[gettid()].clock_id);
     if (count_pinned_workers() > 0) apply_mask(gettid());
   }
 
@@ -146,18 +145,14 @@ class Assignment {
     double last_worker = 0;
     double network = 0;  // While it has a reserved CPU, it counts as a worker instead.
     double foreground = 0;
-    double front_end = 0;  // A part of `foreground`.
   };
 
   // `elapsed` is the time since the last call.
   ThreadUsage take_thread_usage(Seconds elapsed, size_t worker_count) {
     const std::lock_guard lock(mutex_);
     ThreadUsage usage;
-    for (auto& [thread_id, thread] : foreground_threads_) {
-      const double thread_usage = thread.take_cpu_time() / elapsed;
-      usage.foreground += thread_usage;
-      if (thread.is_front_end) usage.front_end += thread_usage;
-    }
+    for (auto& [thread_id, thread] : foreground_threads_)
+      usage.foreground += thread.take_cpu_time() / elapsed;
     for (auto& [thread_id, worker] : workers_) {
       const double worker_usage = worker.take_cpu_time() / elapsed;
       usage.workers += worker_usage;
@@ -205,12 +200,10 @@ class Assignment {
     size_t index = 0;
     clockid_t clock_id{};
     Seconds cpu_time{};
-    bool is_front_end = false;
   };
 
   // Those past `reserved_count_` share their CPUs with other threads.
   size_t count_pinned_workers() const {
-    if (separation_ == Separation::kSpread) return get_replay_worker_count(cpu_numbers_.size());
     return separation_ == Separation::kFirstWorker ? 1 : reserved_count_;
   }
 
@@ -225,8 +218,6 @@ class Assignment {
     if (thread_id == network_thread_id_) index = polling.lender_index;
     if (index < count_pinned_workers()) {
       numbers = numbers.last(index + 1).first(1);
-    } else if (separation_ == Separation::kSpread && !is_worker) {
-      numbers = select_spread_cpus(thread_id);
     } else if (reserves_all_workers(separation_) && !is_worker) {
       numbers = select_separated_cpus(thread_id);
     } else if (!is_worker || index < get_worker_count(numbers.size())) {
@@ -235,15 +226,6 @@ class Assignment {
     cpu_set_t cpus{};
     for (const int number : numbers) CPU_SET(number, &cpus);
     sched_setaffinity(thread_id, sizeof cpus, &cpus);
-  }
-
-  std::span<const int> select_spread_cpus(pid_t thread_id) const {
-    const std::span<const int> numbers = cpu_numbers_;
-    const size_t front_end_count = ThreadSeparation::count_front_end_cpus(numbers.size());
-    if (thread_id == network_thread_id_) return numbers.subspan(front_end_count, 1);
-    const auto thread = foreground_threads_.find(thread_id);
-    const bool is_front_end = thread != foreground_threads_.end() && thread->second.is_front_end;
-    return numbers.first(is_front_end ? front_end_count : numbers.size() - reserved_count_);
   }
 
   std::span<const int> select_separated_cpus(pid_t thread_id) const {
@@ -280,7 +262,7 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
   auto& stolen_gauge =
       metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
   auto& separation_gauge = metrics::get_gauge(
-      "quorate_thread_separation_level", "0 to 4: which threads run on separate CPUs; see docs/sizing.md");
+      "quorate_thread_separation_level", "0 to 3: which threads run on separate CPUs; see docs/sizing.md");
   CpuPlan plan;
   ThreadSeparation separation;
   TimePoint sampled_at = Clock::now();
@@ -314,29 +296,18 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.other_processes = busy_usage - own_usage;
     usage.benefits_from_polling = allows_polling && polling.is_beneficial && !has_cpu_quota();
     usage.is_shedding_load = is_shedding_load;
-    usage.front_end = threads.front_end;
-    size_t reserved_count = plan.update(usage, now);
-    const double background_usage = usage.other_threads - threads.network - threads.foreground;
-    const ThreadSeparation::Usage groups{.cpu_count = usage.cpu_count,
-                                         .reserved_count = reserved_count,
-                                         .last_worker = threads.last_worker,
-                                         .network = threads.network,
-                                         .foreground = threads.foreground,
-                                         .background = background_usage,
-                                         .front_end = threads.front_end,
-                                         .workers = threads.workers,
-                                         .is_shedding_load = usage.is_shedding_load,
-                                         .owns_cpus = plan.owns_cpus()};
-    // A polling network thread takes the last worker's CPU.
-    const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
-    if (reserves_all_workers(level)) reserved_count = get_worker_count(usage.cpu_count);
-    get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, level);
-    separation_gauge.Set(static_cast<double>(level));
-    get_assignment().update_polling(plan);
-    polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
-    reserved_cpu_count = reserved_count;
-    reserved_gauge.Set(static_cast<double>(reserved_count));
-  }
+    usage.owns_cpus = plan.owns_cpus()
+  };
+  // A polling network thread takes the last worker's CPU.
+  const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
+  if (reserves_all_workers(level)) reserved_count = get_worker_count(usage.cpu_count);
+  get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, level);
+  separation_gauge.Set(static_cast<double>(level));
+  get_assignment().update_polling(plan);
+  polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
+  reserved_cpu_count = reserved_count;
+  reserved_gauge.Set(static_cast<double>(reserved_count));
+}
 }
 
 }  // namespace
@@ -394,9 +365,9 @@ WorkerCpuScope::~WorkerCpuScope() {
   get_assignment().remove_calling_thread();
 }
 
-void register_foreground_thread(ForegroundRole role) {
+void register_foreground_thread() {
   thread_local const absl::Cleanup unregister = [] { get_assignment().remove_calling_thread(); };
-  get_assignment().add_foreground_thread(role);
+  get_assignment().add_foreground_thread();
 }
 
 void register_network_thread() {

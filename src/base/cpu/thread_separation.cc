@@ -1,6 +1,5 @@
 #include "base/cpu/thread_separation.h"
 
-#include <algorithm>
 #include <cmath>
 
 #include "base/cpu/cpu_plan.h"
@@ -24,26 +23,10 @@ bool ThreadSeparation::LoadLimit::update(double load, TimePoint now) {
   return now >= full_until_;
 }
 
-size_t ThreadSeparation::count_front_end_cpus(size_t cpu_count) {
-  return std::max<size_t>(cpu_count - get_replay_worker_count(cpu_count), 2) - 1;
-}
-
 ThreadSeparation::Level ThreadSeparation::update(const Usage& usage, TimePoint now) {
   const Level level = select_background_level(usage, now);
-  const bool is_spread = should_spread(usage, now);
   if (level != Level::kNone) return level;
-  if (is_spread) return Level::kSpread;
   return usage.owns_cpus && usage.reserved_count == 0 ? Level::kFirstWorker : Level::kNone;
-}
-
-bool ThreadSeparation::should_spread(const Usage& usage, TimePoint now) {
-  const auto front_end_cpu_count = static_cast<double>(count_front_end_cpus(usage.cpu_count));
-  const bool has_front_end_room = front_end_cpus_.update(usage.front_end / front_end_cpu_count, now);
-  const bool are_workers_busy = !workers_.update(usage.workers, now);
-  const bool do_workers_dominate =
-      front_end_share_.update(usage.front_end / std::max(usage.workers, 1.0), now);
-  return usage.reserved_count > 0 && !usage.is_shedding_load && has_front_end_room && are_workers_busy &&
-         do_workers_dominate;
 }
 
 ThreadSeparation::Level ThreadSeparation::select_background_level(const Usage& usage, TimePoint now) {

@@ -17,10 +17,6 @@ class ThreadSeparation {
     kNone,
     kBackground,  // Every worker has a reserved CPU, and the background threads run on the last worker's.
     kNetwork,     // Also, the network thread has one of the shared CPUs to itself.
-    // For a higher load of writes. Each worker, the network thread and the front end have different
-    // CPUs, and all other threads use any that is not reserved. A kernel that packs the threads that it
-    // wakes would otherwise leave CPUs idle while threads queue. See journal/peak.md.
-    kSpread,
     // The other threads need every CPU, so none is reserved. The first worker stays on one, which the kernel
     // then cannot leave idle.
     kFirstWorker,
@@ -34,14 +30,8 @@ class ThreadSeparation {
     double network = 0;
     double foreground = 0;
     double background = 0;
-    double front_end = 0;  // A part of `foreground`.
-    double workers = 0;
-    bool is_shedding_load = false;
     bool owns_cpus = false;  // By the CpuPlan.
   };
-
-  // For kSpread. The network thread has the next CPU, which is the last worker's if no other remains.
-  static size_t count_front_end_cpus(size_t cpu_count);
 
   Level update(const Usage& usage, TimePoint now);
 
@@ -60,15 +50,10 @@ class ThreadSeparation {
   };
 
   Level select_background_level(const Usage& usage, TimePoint now);
-  bool should_spread(const Usage& usage, TimePoint now);
 
   LoadLimit last_cpu_{0.75};  // Its worker must be able to take up a backlog.
   LoadLimit shared_cpus_{0.85};
   LoadLimit foreground_cpus_{0.85};
-  LoadLimit front_end_cpus_{0.9};
-  LoadLimit workers_{1.5};  // In CPUs. Below it, the last worker is seldom needed.
-  // Relative to the workers. Other threads may keep a saturated front end below the limit of its CPUs.
-  LoadLimit front_end_share_{0.5};
 };
 
 }  // namespace quorate

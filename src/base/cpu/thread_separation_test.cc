@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/cpu/cpu_plan.h"
-
 namespace quorate {
 namespace {
 
@@ -39,32 +37,11 @@ TEST_F(ThreadSeparationTest, EndsWhileAGroupFillsItsCpus) {
   EXPECT_EQ(report_usage({8, 4, 0.1, 0.5, /*foreground=*/2, 0.2}), kNetwork);
 }
 
-TEST_F(ThreadSeparationTest, SpreadsThreadsWhileWritesDominateAndTheFrontEndHasRoom) {
-  EXPECT_EQ(report_usage({/*cpu_count=*/4, 2, 0.9, 0.3, 0.9, 0.2, /*front_end=*/0.7, /*workers=*/2}),
-            kSpread);
-  EXPECT_EQ(report_usage({4, 2, 0.9, 0.3, 1.2, 0.2, /*front_end=*/1, 2.5}), kNone);
-  EXPECT_EQ(report_usage({4, 2, 0.9, 0.3, 1.2, 0.2, 0.85, /*workers=*/1.6}), kNone);
-  EXPECT_EQ(report_usage({4, 2, 0.2, 0.3, 0.6, 0.2, 0.4, /*workers=*/1.2}), kNone);
-  EXPECT_EQ(report_usage({/*cpu_count=*/8, 3, 0.9, 0.6, 2, 0.2, /*front_end=*/1.5, 3.6}), kSpread);
-  EXPECT_EQ(report_usage({8, /*reserved_count=*/0, 0.9, 0.6, 2, 0.2, 1.5, 3.6}, /*period_count=*/1), kNone);
-  EXPECT_EQ(report_usage({8, 3, 0.9, 0.6, 2, 0.2, 1.5, 3.6, /*is_shedding_load=*/true}, 1), kNone);
-}
-
 TEST_F(ThreadSeparationTest, PinsTheFirstWorkerOnOwnCpusOfWhichNoneIsReserved) {
-  ThreadSeparation::Usage usage{
-      .cpu_count = 4, .foreground = 2, .front_end = 1.6, .workers = 1, .owns_cpus = true};
+  ThreadSeparation::Usage usage{.cpu_count = 4, .foreground = 2, .owns_cpus = true};
   EXPECT_EQ(report_usage(usage), kFirstWorker);
   usage.owns_cpus = false;
   EXPECT_EQ(report_usage(usage, /*period_count=*/1), kNone);
-}
-
-TEST_F(ThreadSeparationTest, SpreadFrontEndAndNetworkThreadHaveNoReservedCpu) {
-  for (size_t cpu_count = 4; cpu_count <= 64; ++cpu_count) {
-    const size_t front_end_count = ThreadSeparation::count_front_end_cpus(cpu_count);
-    EXPECT_GE(front_end_count, 1);
-    EXPECT_LE(front_end_count + get_replay_worker_count(cpu_count), cpu_count);
-    EXPECT_LE(front_end_count + 1 + get_worker_count(cpu_count), cpu_count);
-  }
 }
 
 TEST_F(ThreadSeparationTest, SurvivesOneBusyPeriodAndReturnsAfterADelay) {
