@@ -113,9 +113,10 @@ class Assignment {
     pthread_getcpuclockid(pthread_self(), &network_thread_.clock_id);
   }
 
-  void add_foreground_thread() {
+  void add_foreground_thread(ForegroundRole role) {
     const std::lock_guard lock(mutex_);
-    pthread_getcpuclockid(pthread_self(), &foreground_threads_[gettid()].clock_id);
+    Worker& thread = foreground_threads_[gettid()] = {.is_front_end = role == ForegroundRole::kFrontEnd};
+    pthread_getcpuclockid(pthread_self(), &thread.clock_id);
     if (count_pinned_workers() > 0) apply_mask(gettid());
   }
 
@@ -145,14 +146,18 @@ class Assignment {
     double last_worker = 0;
     double network = 0;  // While it has a reserved CPU, it counts as a worker instead.
     double foreground = 0;
+    double front_end = 0;  // A part of `foreground`.
   };
 
   // `elapsed` is the time since the last call.
   ThreadUsage take_thread_usage(Seconds elapsed, size_t worker_count) {
     const std::lock_guard lock(mutex_);
     ThreadUsage usage;
-    for (auto& [thread_id, thread] : foreground_threads_)
-      usage.foreground += thread.take_cpu_time() / elapsed;
+    for (auto& [thread_id, thread] : foreground_threads_) {
+      const double thread_usage = thread.take_cpu_time() / elapsed;
+      usage.foreground += thread_usage;
+      if (thread.is_front_end) usage.front_end += thread_usage;
+    }
     for (auto& [thread_id, worker] : workers_) {
       const double worker_usage = worker.take_cpu_time() / elapsed;
       usage.workers += worker_usage;
@@ -200,6 +205,7 @@ class Assignment {
     size_t index = 0;
     clockid_t clock_id{};
     Seconds cpu_time{};
+    bool is_front_end = false;
   };
 
   // Those past `reserved_count_` share their CPUs with other threads.
@@ -296,18 +302,26 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
     usage.other_processes = busy_usage - own_usage;
     usage.benefits_from_polling = allows_polling && polling.is_beneficial && !has_cpu_quota();
     usage.is_shedding_load = is_shedding_load;
-    usage.owns_cpus = plan.owns_cpus()
-  };
-  // A polling network thread takes the last worker's CPU.
-  const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
-  if (reserves_all_workers(level)) reserved_count = get_worker_count(usage.cpu_count);
-  get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, level);
-  separation_gauge.Set(static_cast<double>(level));
-  get_assignment().update_polling(plan);
-  polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
-  reserved_cpu_count = reserved_count;
-  reserved_gauge.Set(static_cast<double>(reserved_count));
-}
+    usage.front_end = threads.front_end;
+    size_t reserved_count = plan.update(usage, now);
+    const double background_usage = usage.other_threads - threads.network - threads.foreground;
+    const ThreadSeparation::Usage groups{.cpu_count = usage.cpu_count,
+                                         .reserved_count = reserved_count,
+                                         .last_worker = threads.last_worker,
+                                         .network = threads.network,
+                                         .foreground = threads.foreground,
+                                         .background = background_usage,
+                                         .owns_cpus = plan.owns_cpus()};
+    // A polling network thread takes the last worker's CPU.
+    const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
+    if (reserves_all_workers(level)) reserved_count = get_worker_count(usage.cpu_count);
+    get_assignment().update_masks(list_cpu_numbers(cpus), reserved_count, level);
+    separation_gauge.Set(static_cast<double>(level));
+    get_assignment().update_polling(plan);
+    polling_gauge.Set(plan.may_workers_poll() + plan.may_network_poll());
+    reserved_cpu_count = reserved_count;
+    reserved_gauge.Set(static_cast<double>(reserved_count));
+  }
 }
 
 }  // namespace
@@ -365,9 +379,9 @@ WorkerCpuScope::~WorkerCpuScope() {
   get_assignment().remove_calling_thread();
 }
 
-void register_foreground_thread() {
+void register_foreground_thread(ForegroundRole role) {
   thread_local const absl::Cleanup unregister = [] { get_assignment().remove_calling_thread(); };
-  get_assignment().add_foreground_thread();
+  get_assignment().add_foreground_thread(role);
 }
 
 void register_network_thread() {

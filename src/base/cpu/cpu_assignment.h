@@ -46,7 +46,8 @@ class WorkerCpuScope {
 
 // Declares that clients wait for the calling thread, until it exits. Threads that are neither this, workers
 // nor the network thread are background threads. See ThreadSeparation.
-void register_foreground_thread();
+enum class ForegroundRole : uint8_t { kFrontEnd, kOther };
+void register_foreground_thread(ForegroundRole role = ForegroundRole::kOther);
 // Lets the calling thread, which must never exit, borrow a reserved CPU. See CpuPlan.
 void register_network_thread();
 // Whether the load is high enough to spend spare CPU time on latency, and low enough to have some.
