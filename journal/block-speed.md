@@ -148,6 +148,9 @@ I expected admission to hold blocks back after the step. Without its limit, the 
 | A surge of the front end's usage ends the reservation of CPUs at the next sample. | At 2,000 a second a node reserves two of its four CPUs, or three of five, and the smoothed usage takes five samples to end that. On a busy machine, where nothing is reserved, the near sites' first second was no worse than the later ones. **The change was not timed.** |
 | A node reserves at least 8,192 job IDs. | At the step, a far node's last quarter of a range lasted for less than a round trip. Each waiting statement then took a new thread and a new SQLite connection, and `enqueue_unique` had twice the p99 of the other short requests. In two pairs of local runs that node had 58 and 79 `read` threads before, and 48 and 31 after, with no gain in latency on that busy machine. |
 
+One later run at each rate had both changes and the pinned worker, but was on another host, where single commands saturated at 86,000 to 92,000 a second in place of 104,000. At 30,000, sites a, b and c had 50/334, 48/131 and 127/213.
+So it shows no gain in the near sites, and the cause of their first second is not confirmed. At 40,000 that host fell behind, with medians of 0.7 to 2.3 s.
+
 ### sysbench
 
 One run each on the idle machine, with 100,000 rows and uniform keys unless stated.
