@@ -25,6 +25,8 @@ Each file here records one design decision: the problem, the options that were t
 - [packet-loss](packet-loss.md): datagram copies hide lost packets.
 - [compression](compression.md): how batches are compressed for narrow links.
 - [network-thread](network-thread.md): the cost of the network thread, and the waits on the commit path.
+- [thread-separation](thread-separation.md): what each change to the commit path gains, and CPUs for groups of threads.
+- [client-round-trips](client-round-trips.md): the cost of a read, of a batch of single statements, and of a prepared statement.
 
 ## Execution
 
@@ -82,7 +84,7 @@ Each file here records one design decision: the problem, the options that were t
 - [deferred-statements](deferred-statements.md): the front end defers statements until their results are needed.
 - [retries-and-transaction-control](retries-and-transaction-control.md): the faults that deferring caused.
 - [block-round-trips](block-round-trips.md): the round trips of an interactive block.
-- [block-speed](block-speed.md): the CPU time of a block.
+- [block-speed](block-speed.md): the CPU time and the latency of a block.
 - [locks](locks.md): row locks and advisory locks.
 - [setval](setval.md): `setval` while nodes hold reserved values.
 
@@ -99,6 +101,7 @@ Each file here records one design decision: the problem, the options that were t
 - [null-order](null-order.md): `ORDER BY` on several nullable columns.
 - [own-changes](own-changes.md): a statement never sees its own changes.
 - [join-indexes](join-indexes.md): no quadratic equality joins.
+- [hash-joins](hash-joins.md): hash tables that a join builds when it needs them, without statistics.
 - [report-speed](report-speed.md): hash aggregation, and the speed of reports.
 - [sqlite-patches](sqlite-patches.md): why SQLite is patched.
 - [sqlite-defects](sqlite-defects.md): four defects of SQLite 3.40, and how each was handled.
@@ -106,6 +109,8 @@ Each file here records one design decision: the problem, the options that were t
 ## Schema and catalog
 
 - [catalog](catalog.md): the stored catalog.
+- [untried-tools](untried-tools.md): what further ORMs and drivers needed, such as table locks, index methods and writes to views.
+- [restored-sources](restored-sources.md): dumps of the definitions of earlier releases.
 - [create-table-as](create-table-as.md): the column types of `CREATE TABLE … AS`.
 - [key-options](key-options.md): deferrable unique keys, and `NULLS NOT DISTINCT`.
 - [temporary-tables](temporary-tables.md): temporary tables and the search path.

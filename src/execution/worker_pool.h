@@ -27,7 +27,8 @@ class WorkerPool {
     // Those tasks must also take one worker this long, at the recent mean time of a task.
     Duration backlog_per_worker{};
     bool is_paused = false;
-    bool uses_reserved_cpus = false;  // See WorkerCpuScope.
+    // Is quorate::get_reserved_cpu_count if the first workers take the reserved CPUs. See WorkerCpuScope.
+    size_t (*get_reserved_cpu_count)() = nullptr;
     // Runs one task, or returns false if none is ready.
     std::function<bool()> run_task;
     // Called often, on any thread, so it takes no lock.
