@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import os
 import threading
 import time
 import uuid
@@ -131,8 +132,11 @@ def test_writes_go_on_while_compactions_lack_cpu_time(deploy):
     """Unlike a suspension, a preemption can fall anywhere in a compaction, also inside RocksDB's locks."""
     deployment = deploy("a1")
     deployment.set_keys(memory_limit="256MiB")
-    deployment.start_nodes()
     [node] = deployment.nodes
+    # With four CPUs or more, the node assigns its threads to CPUs, and would undo starve_thread.
+    cpus = sorted(os.sched_getaffinity(0))[-3:]
+    deployment.start_node(node, preexec_fn=lambda: os.sched_setaffinity(0, cpus))
+    wait_until(node.is_healthy, "the node serves")
     node.query("CREATE TABLE counters AS SELECT 0 AS value")
     node.query(CREATE_FAILING_PROCEDURE)
     update = make_update_with_failing_job(30_000)  # Compactions do not rewrite larger values.
