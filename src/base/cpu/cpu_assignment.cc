@@ -210,7 +210,6 @@ class Assignment {
 
   // Those past `reserved_count_` share their CPUs with other threads.
   size_t count_pinned_workers() const {
-    if (separation_ == Separation::kSpread) return get_replay_worker_count(cpu_numbers_.size());
     return separation_ == Separation::kFirstWorker ? 1 : reserved_count_;
   }
 
@@ -225,8 +224,6 @@ class Assignment {
     if (thread_id == network_thread_id_) index = polling.lender_index;
     if (index < count_pinned_workers()) {
       numbers = numbers.last(index + 1).first(1);
-    } else if (separation_ == Separation::kSpread && !is_worker) {
-      numbers = select_spread_cpus(thread_id);
     } else if (reserves_all_workers(separation_) && !is_worker) {
       numbers = select_separated_cpus(thread_id);
     } else if (!is_worker || index < get_worker_count(numbers.size())) {
@@ -235,15 +232,6 @@ class Assignment {
     cpu_set_t cpus{};
     for (const int number : numbers) CPU_SET(number, &cpus);
     sched_setaffinity(thread_id, sizeof cpus, &cpus);
-  }
-
-  std::span<const int> select_spread_cpus(pid_t thread_id) const {
-    const std::span<const int> numbers = cpu_numbers_;
-    const size_t front_end_count = ThreadSeparation::count_front_end_cpus(numbers.size());
-    if (thread_id == network_thread_id_) return numbers.subspan(front_end_count, 1);
-    const auto thread = foreground_threads_.find(thread_id);
-    const bool is_front_end = thread != foreground_threads_.end() && thread->second.is_front_end;
-    return numbers.first(is_front_end ? front_end_count : numbers.size() - reserved_count_);
   }
 
   std::span<const int> select_separated_cpus(pid_t thread_id) const {
@@ -280,7 +268,7 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
   auto& stolen_gauge =
       metrics::get_gauge("quorate_stolen_cpu_ratio", "Share of the CPU time that the hypervisor withholds");
   auto& separation_gauge = metrics::get_gauge(
-      "quorate_thread_separation_level", "0 to 4: which threads run on separate CPUs; see docs/sizing.md");
+      "quorate_thread_separation_level", "0 to 3: which threads run on separate CPUs; see docs/sizing.md");
   CpuPlan plan;
   ThreadSeparation separation;
   TimePoint sampled_at = Clock::now();
@@ -323,9 +311,6 @@ void run_assigner(Wakeup& wakeup, bool allows_polling) {
                                          .network = threads.network,
                                          .foreground = threads.foreground,
                                          .background = background_usage,
-                                         .front_end = threads.front_end,
-                                         .workers = threads.workers,
-                                         .is_shedding_load = usage.is_shedding_load,
                                          .owns_cpus = plan.owns_cpus()};
     // A polling network thread takes the last worker's CPU.
     const Separation level = plan.may_network_poll() ? Separation::kNone : separation.update(groups, now);
