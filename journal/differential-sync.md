@@ -154,8 +154,20 @@ The same 24,000 users then ran on three nodes in tmpfs, with emulated sites, on 
 | the catch-up after 30 s, with a SIGKILL during the delta | 43 s: 12 for the node's own log, 7 for the transfer, 3 for the installation, 15 for the replay | 1,246 MiB |
 | two incremental backups | 13 s, and 49 s. I did not find why the second was slower. | 2.4 and 2.5 GiB |
 
+## On a disk
+
+`quorate bench repair --layout 1,1,1 --preload computed --slot-space 6GiB` at 877c2441, without link-time optimization, on an idle 32-core machine with one disk. One run each, under 40,000 commands a second. The node is killed once more during its delta.
+
+| data | absence | delta | transfer | installation | result |
+| --- | --- | --- | --- | --- | --- |
+| 100 GB (`--preload-users 600000`) | 25 s | 1,737 MiB, 1.8% | 10.9 s, 160 MiB/s | 5.9 s, 295 MiB/s | current 31 s after its start; all answers right |
+| 2 TB | 50 s | 4,664 MiB, 0.2% | 41 s, 114 MiB/s | had not ended after about 19 s | a time limit of 150 s ended the run |
+
+So the transfer follows the changed pages, and not the size of the data. The installation at 2 TB was slower than 245 MiB/s, and I do not know by how much, or why.
+
 ## What remains
 
+- No incremental backup has run under the burst on more than 7 GiB, since computed data cannot have the full backup that is its base.
 - No run on a disk has taken the whole scenario at 40,000 a second.
 - `CopyTracker` should keep the count of the remaining pages instead of scanning for it.
 - Each checkpoint still copies and compares the bitmap of free pages in memory. No test sends one of more than one 1 MiB piece.

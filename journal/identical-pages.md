@@ -30,6 +30,8 @@ A profile of the burst at 40,000 commands a second on three nodes, from its seco
 | the threads of verification, with one comparison of the records | 0.8% |
 | all | 2.0% |
 
+A later profile of the burst, from about its second 32 on, had 0.8% of about 55,000 samples in the same symbols and in the hashing threads, which omits inlined code.
+
 That is within the target of 3%. A profile misses what these parts cost others through the caches. The only comparison of two commits gave more, when the change was new: 5eb2331a and c9215e87 ran `quorate bench burst --seconds 12 --seed 1` in turn, five times each, on an idle 32-core machine without link-time optimization.
 
 | | before | after |
