@@ -14,6 +14,7 @@ import pytest
 from history.checker import find_violations, format_summary, format_violations
 from history.endpoint import read_endpoints
 from history.injector import FaultInjector
+from history.large_table import LargeTable
 from history.model import SUCCESS
 from history.recorder import record_history
 from support.cluster import BINARY
@@ -22,6 +23,8 @@ from support.waiting import wait_until
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("HISTORY_SEEDS", "0-0").split("-"))
 CAMPAIGN_DURATION_S = float(os.environ.get("HISTORY_SECONDS", "120"))
 BENCH_RATE = os.environ.get("HISTORY_BENCH_RATE")
+MEMORY_LIMIT = os.environ.get("HISTORY_MEMORY_LIMIT", "256MiB")
+LARGE_ROW_COUNT = int(os.environ.get("HISTORY_LARGE_ROWS", "0"))
 # A node heals from these, so clients would not notice them.
 DEFECT_PATTERN = re.compile("check failed|has other effects|has diverged|differ from those|the nodes differ",
                             re.IGNORECASE)
@@ -40,6 +43,18 @@ def run_background_load(cluster):
             arguments = ["bench", "--config", cluster.config_file, "--rate", BENCH_RATE, "--seconds", "3600"]
             stack.callback(stack.enter_context(subprocess.Popen([BINARY, *arguments])).kill)
         yield
+
+
+@contextlib.contextmanager
+def run_large_table_clients(endpoints, seed):
+    """Runs the clients of a table with LARGE_ROW_COUNT rows, unless that is 0."""
+    if not LARGE_ROW_COUNT:
+        yield
+        return
+    table = LargeTable(endpoints, seed, LARGE_ROW_COUNT)
+    with table.run_clients():
+        yield
+    print(f"large table: {dict(table.counts)}")
 
 
 def try_verify(cluster, scratch_directory, damaged_names):
@@ -70,12 +85,12 @@ def is_repairing(log):
 def run_faults(start_cluster, tmp_path):
     """The history and the nodes' logs stay in tmp_path."""
     def run(seed, list_episodes):
-        cluster = start_cluster("--memory-limit", "256MiB", "--log-retention", "2MiB")
+        cluster = start_cluster("--memory-limit", MEMORY_LIMIT, "--log-retention", "2MiB")
         endpoints = read_endpoints(cluster.config_file)
         injector = FaultInjector(cluster.control, endpoints, seed, tmp_path / "copies")
 
         def run_episodes():
-            with run_background_load(cluster):
+            with run_large_table_clients(endpoints, seed), run_background_load(cluster):
                 injector.run_episodes(list_episodes(injector))
 
         try:
