@@ -41,6 +41,9 @@ The term's confirmation already rode on the batches, with no round of its own.
 The master keeps each voter's highest sent vote for the whole term. Its current votes would not do: it drops those of a node that restarts, after a remote site has counted them.
 With `shares_votes_between_sites`, followers have votes that the master never saw, so the read index stays the end of the log.
 
+The bound is safe because a follower's tally has only three sources: the master's appends, which `sent_votes_` records; its own vote; and its site's votes. The bound takes the last two as the end of the log.
+A vote beyond the master's commit index comes from a node that has the latest membership, so it and the master agree on the sites. All else that raises a commit index repeats another node's commit.
+
 ## The idle read
 
 Three timers each spaced requests by 1 ms, to batch them under load: the network thread's wake-up, a follower's request, and the master's round of confirmations.
