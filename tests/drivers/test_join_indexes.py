@@ -131,3 +131,26 @@ def test_index_serves_row_comparison_with_double(connection, unique_name, condit
     plan = connection.execute(f"EXPLAIN QUERY PLAN {query}").fetchall()
     assert any(row[3].startswith(f"SEARCH {unique_name} USING INDEX") for row in plan)
     assert connection.execute(query).fetchall() == [(expected_count, None)]
+
+
+@pytest.mark.parametrize("condition", ["NOT EXISTS (SELECT 1 FROM refunds r WHERE r.order_id = o.id)",
+                                       "(SELECT count(*) FROM refunds r WHERE r.order_id = o.id) = 0"])
+def test_subquery_that_rejects_a_row_keeps_other_rows_with_its_join_key(servers, condition):
+    statements = f"""
+        CREATE TABLE orders AS SELECT i AS id, i % 50 AS customer_id FROM generate_series(1, 2000) i;
+        CREATE TABLE refunds (order_id INT PRIMARY KEY);
+        CREATE TABLE customers (id INT PRIMARY KEY, tier INT);
+        CREATE TABLE addresses (customer_id INT, kind INT);
+        CREATE INDEX addresses_by_customer ON addresses (customer_id);
+        INSERT INTO refunds SELECT id FROM orders WHERE id % 7 < 3;
+        INSERT INTO customers SELECT i, i % 2 FROM generate_series(0, 49) i;
+        INSERT INTO addresses SELECT i % 50, i / 50 FROM generate_series(0, 149) i"""
+    query = f"""SELECT count(*) FROM orders o CROSS JOIN customers c CROSS JOIN addresses a
+                WHERE c.id = o.customer_id AND c.tier = 1 AND a.customer_id = c.id AND a.kind = 1
+                  AND {condition}"""
+    for connection in servers:
+        connection.execute(statements)
+        try:
+            assert connection.execute(query).fetchall() == [(571,)]
+        finally:
+            connection.execute("DROP TABLE orders, refunds, customers, addresses")
