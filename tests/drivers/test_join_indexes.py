@@ -136,7 +136,7 @@ def test_index_serves_row_comparison_with_double(connection, unique_name, condit
 @pytest.mark.parametrize("condition", ["NOT EXISTS (SELECT 1 FROM refunds r WHERE r.order_id = o.id)",
                                        "(SELECT count(*) FROM refunds r WHERE r.order_id = o.id) = 0"])
 def test_subquery_that_rejects_a_row_keeps_other_rows_with_its_join_key(servers, condition):
-    statements = f"""
+    statements = """
         CREATE TABLE orders AS SELECT i AS id, i % 50 AS customer_id FROM generate_series(1, 2000) i;
         CREATE TABLE refunds (order_id INT PRIMARY KEY);
         CREATE TABLE customers (id INT PRIMARY KEY, tier INT);
