@@ -71,11 +71,13 @@ Each file here records one design decision: the problem, the options that were t
 - [large-data](large-data.md): the first runs with more data than memory.
 - [cold-pages](cold-pages.md): reading pages that are not cached.
 - [prefetch](prefetch.md): loading pages ahead of commands.
+- [scan-read-ahead](scan-read-ahead.md): reading pages ahead of a scan.
 - [computed-data](computed-data.md): a benchmark with 2 TB on a small disk.
 - [time-breakdown](time-breakdown.md): where the time goes with 2 TB on six machines.
 - [long-reads](long-reads.md): snapshots that last, and streamed results.
 - [large-loads](large-loads.md): `COPY` in steps.
 - [schema-changes-in-steps](schema-changes-in-steps.md): building an index while others write.
+- [schema-changes-under-load](schema-changes-under-load.md): why the rate collapsed in the benchmark of schema changes.
 - [large-alterations](large-alterations.md): changing the columns and constraints of large tables.
 - [large-drops](large-drops.md): dropping, truncating and analyzing large tables.
 
