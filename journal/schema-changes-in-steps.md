@@ -102,4 +102,4 @@ On the machine's shared disk, the same size at 15,000 a second fell to 2,500 a s
 - A parallel scan. At the rate above, 6.6 billion rows take 4 hours, and a failover repeats all of it.
 - A column that the transaction has added counts only as a plain key, and not in an expression or a predicate.
 - After `ROLLBACK TO` has undone `CREATE UNIQUE INDEX`, the hidden index refuses other transactions' duplicates until the block ends. The block's commit repeats the statement, and would otherwise need a second build.
-- A step logs the master's keys, so a follower with another library cannot notice that it would compute others. Checking each entry would cost every node a read of its row.
+- A step logs the master's keys, so a node that [replays it later with another library](bugs/index-keys-of-another-library.md) cannot notice that it would compute others. Checking each entry would cost every node a read of its row.

@@ -11,6 +11,7 @@
 #include "node/step_support.h"
 #include "sql/long_changes/change_handler.h"
 #include "sql/long_changes/change_store.h"
+#include "transport/peer_libraries.h"
 
 namespace quorate::node {
 namespace {
@@ -95,6 +96,9 @@ class ChangeDriverThread::Driver final : public sql::ChangeDriver {
   size_t get_step_unit_count() const override { return step_unit_count_; }
   void report_progress(sql::ChangeProgress progress) override { progress_ = std::move(progress); }
   void wait_for_steps() override { collect_outcomes(/*awaits_all=*/true); }
+  std::string describe_peer_with_other_libraries() const override {
+    return transport::describe_peer_with_other_libraries();
+  }
   void check_interrupt() const override {
     if (*events_->is_stopped) throw DriverEnded();
   }

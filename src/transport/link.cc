@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "transport/hello.h"
+#include "transport/peer_libraries.h"
 #include "transport/tcp_tuning.h"
 
 namespace quorate::transport {
@@ -46,6 +47,12 @@ Link::Link(LocalNode& local_node, RateLimitedLogger& logger, NodeId peer_id, con
 
 Link::~Link() {
   publish_queued_bytes(0);
+  if (established_) publish_library_differences("");
+}
+
+void Link::publish_library_differences(std::string differences) const {
+  if (channel_ == Channel::kControl && !is_tool_address(peer_address_))
+    set_library_differences(peer_name_, std::move(differences));
 }
 
 void Link::publish_queued_bytes(size_t byte_count) {
@@ -91,7 +98,7 @@ void Link::prepare_for_failover() {
   if (channel_ == Channel::kEscalation) established_->prime_window(kFailoverEscalationBytesPerSecond);
 }
 
-void Link::accept_connection(ConnectionHandle connection) {
+void Link::accept_connection(ConnectionHandle connection, const Semantics& peer_semantics) {
   // When the hellos of two attempts cross, both ends keep the one that the lesser name dialed.
   if (local_node_.config.name < peer_name_ &&
       std::ranges::any_of(attempts_, &Connection::is_authenticated, &ConnectionHandle::get)) {
@@ -99,7 +106,7 @@ void Link::accept_connection(ConnectionHandle connection) {
   }
   connection->set_observer(*this);
   send_hello(*connection.get());
-  adopt_connection(std::move(connection));
+  adopt_connection(std::move(connection), peer_semantics);
 }
 
 void Link::handle_authentication(Connection& connection) {
@@ -118,7 +125,8 @@ void Link::handle_message(Connection& connection, std::string_view message, Atta
   if (hello.sender_name != peer_name_ || hello.channel != channel_) {
     throw DecodeError("the reply to the hello names another node or channel");
   }
-  adopt_connection(std::move(*std::ranges::find(attempts_, &connection, &ConnectionHandle::get)));
+  adopt_connection(std::move(*std::ranges::find(attempts_, &connection, &ConnectionHandle::get)),
+                   hello.versions.semantics);
 }
 
 void Link::handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) {
@@ -129,6 +137,7 @@ void Link::handle_failure(Connection& connection, const std::string& reason, boo
   }
   if (channel_ == Channel::kControl) spdlog::info("{}", describe_event("disconnected: " + reason));
   established_ = ConnectionHandle();
+  publish_library_differences("");
 }
 
 void Link::start_attempt(TimePoint now, PeerAddress& address) {
@@ -170,7 +179,8 @@ void Link::send_hello(Connection& connection) const {
                                .receiver_address = peer_address_}));
 }
 
-void Link::adopt_connection(ConnectionHandle connection) {
+void Link::adopt_connection(ConnectionHandle connection, const Semantics& peer_semantics) {
+  publish_library_differences(describe_differences(peer_semantics, local_node_.versions.semantics));
   established_ = std::move(connection);
   attempts_.clear();
   if (channel_ != Channel::kSnapshot) established_->open_redundant_path(local_node_.datagram_socket);
@@ -190,6 +200,7 @@ bool Link::admit_message(size_t message_bytes) {
         "closed, since a message of {} bytes behind {} queued bytes exceeds the limits of {} and {}",
         message_bytes, queued_bytes, limits::kMaxPeerMessageBytes, limits::kMaxPeerQueueBytes)));
     established_ = ConnectionHandle();
+    publish_library_differences("");
     return false;
   }
   sent_bytes_.Increment(static_cast<double>(message_bytes));

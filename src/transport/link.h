@@ -29,7 +29,7 @@ class Link final : private ConnectionObserver {
   // Call after maintain_connection, if either end may become the master of the other.
   void prepare_for_failover();
   // Takes a connection whose hello has arrived from the peer.
-  void accept_connection(ConnectionHandle connection);
+  void accept_connection(ConnectionHandle connection, const Semantics& peer_semantics);
 
   template <typename... Arguments>
   void send(size_t message_bytes, Arguments... arguments) {
@@ -48,7 +48,8 @@ class Link final : private ConnectionObserver {
   void limit_next_attempt(const Connection& stalled_connection);
   Socket make_socket(const Endpoint& endpoint);
   void send_hello(Connection& connection) const;
-  void adopt_connection(ConnectionHandle connection);
+  void adopt_connection(ConnectionHandle connection, const Semantics& peer_semantics);
+  void publish_library_differences(std::string differences) const;
   bool admit_message(size_t message_bytes);
   void publish_queued_bytes(size_t byte_count);
   std::string describe_event(std::string_view event) const;

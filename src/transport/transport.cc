@@ -183,7 +183,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
       throw DecodeError("the peer has only the backup key, but connects as a node");
     get_or_add_peer(has_secret ? make_node_id(sender) : make_backup_tool_id(sender), sender)
         .get_link(hello.channel)
-        .accept_connection(extract_anonymous_connection(connection));
+        .accept_connection(extract_anonymous_connection(connection), hello.versions.semantics);
   }
 
   void handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) override {

@@ -221,6 +221,16 @@ def test_block_writes_a_duplicate_after_it_has_undone_its_unique_index(cluster, 
     assert cluster.query_replicas("SELECT id FROM items WHERE note = 'n1' ORDER BY id") == [(0,), (1,)]
 
 
+def test_do_writes_a_duplicate_after_its_block_has_undone_a_unique_index(cluster, node):
+    with node.connect(options=IN_STEPS) as connection:
+        for statement in ["BEGIN", "SAVEPOINT before_build", "CREATE UNIQUE INDEX ON items (note)",
+                          "ROLLBACK TO before_build",
+                          "DO $$ BEGIN INSERT INTO items VALUES (0, 0, 'n1'); END $$", "COMMIT"]:
+            connection.execute(statement)
+    assert list_indexes(node) == []
+    assert cluster.query_replicas("SELECT id FROM items WHERE note = 'n1' ORDER BY id") == [(0,), (1,)]
+
+
 def test_savepoint_resumes_a_block_after_a_failed_build(cluster, node):
     with node.connect(autocommit=False, options=IN_STEPS) as connection:
         connection.execute("CREATE INDEX by_code ON items (code); SAVEPOINT before_build")

@@ -6,6 +6,7 @@ import re
 import pytest
 
 from support.cluster import BINARY
+from support.sql import expect_sqlstate
 from support.waiting import wait_until
 
 SCHEMA = """CREATE TABLE angles (x FLOAT); CREATE INDEX by_cosine ON angles (cos(x));
@@ -52,6 +53,34 @@ def test_crashed_node_rejoins_with_another_mpfr_and_rebuilds_its_indexes(deploy,
     assert node.query("SELECT x FROM angles WHERE cos(x) = 0.5 ORDER BY x") == [(1,), (2,)]
     assert node.query("DELETE FROM angles WHERE x = 1 RETURNING x") == [(1,)]
     assert "a snapshot" not in node.read_log()
+
+
+def test_index_with_a_function_is_not_built_in_steps_while_libraries_differ(
+        deploy, replace_mpfr, monkeypatch):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    node, _, other_node = deployment.nodes
+    node.query("CREATE TABLE angles (x FLOAT); INSERT INTO angles VALUES (1), (2)")
+
+    def restart_other_node():
+        deployment.stop_node(other_node)
+        deployment.start_node(other_node)
+        deployment.run_command("status", "--wait-seconds", 60)
+
+    replace_mpfr()
+    restart_other_node()
+    setting = "SET quorate.stepped_change_threshold = 0; "
+    with expect_sqlstate("55000"):
+        node.query(setting + "CREATE INDEX by_cosine ON angles (cos(x))")
+    with expect_sqlstate("55000"):
+        other_node.query(setting + "CREATE INDEX by_cosine ON angles (x) WHERE cos(x) = 0.5")
+    node.query(setting + "CREATE INDEX by_angle ON angles (x) WHERE x > 1")
+    assert other_node.query("SELECT x FROM angles WHERE cos(x) = 0.5 ORDER BY x") == [(1,), (2,)]
+
+    monkeypatch.delenv("LD_PRELOAD")
+    restart_other_node()
+    node.query(setting + "CREATE INDEX by_cosine ON angles (cos(x))")
+    assert other_node.query("SELECT x FROM angles INDEXED BY by_cosine WHERE cos(x) > 0") == [(1,)]
 
 
 def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, replace_mpfr, monkeypatch):

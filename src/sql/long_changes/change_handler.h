@@ -33,6 +33,9 @@ class ChangeDriver {
   virtual size_t get_step_unit_count() const = 0;
   virtual void wait_for_steps() = 0;
 
+  // Names a connected node whose functions may give other results than the master's. Empty if there is none.
+  virtual std::string describe_peer_with_other_libraries() const { return {}; }
+
   // Call it now and then during long work that uses no other method.
   virtual void check_interrupt() const = 0;
 

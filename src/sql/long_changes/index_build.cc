@@ -95,6 +95,20 @@ class EntryScan {
   storage::PageNumber get_root() const { return root_; }
   const KeyOrder& get_order() const { return order_; }
 
+  // In a key, a virtual column or the predicate.
+  bool has_function_call() const {
+    int register_count = 0;
+    int cursor_count = 0;
+    const int size = sqlite3_get_program_size(statement_.get(), nullptr, &register_count, &cursor_count);
+    for (int address = 0; address < size; ++address) {
+      SqliteInstruction instruction{};
+      sqlite3_get_instruction(statement_.get(), nullptr, address, &instruction);
+      const std::string_view opcode = instruction.opcode;
+      if (opcode == "Function" || opcode == "PureFunc") return true;
+    }
+    return false;
+  }
+
  private:
   StatementHandle statement_;
   storage::PageNumber root_ = 0;
@@ -166,8 +180,21 @@ class TableScanner {
   bool is_finished_ = false;
 };
 
-void submit_entries(ChangeDriver& driver, EntrySorter& sorter, ChangeProgress progress) {
+// Every node stores the master's entries, and its queries would miss those that it computes differently.
+void check_same_libraries(const ChangeDriver& driver) {
+  const std::string peer_description = driver.describe_peer_with_other_libraries();
+  if (peer_description.empty()) return;
+  throw SqlException(Error{
+      .sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+      .message = fmt::format("cannot build the index {} in steps, because it calls a function and {}",
+                             quote_for_message(driver.get_change().request.subject), peer_description),
+      .hint = "Install the same libraries on all nodes, or SET quorate.stepped_change_threshold = off."});
+}
+
+void submit_entries(ChangeDriver& driver, EntrySorter& sorter, ChangeProgress progress,
+                    bool has_function_call) {
   for (Bytes record = sorter.read_record(); !record.empty();) {
+    if (has_function_call) check_same_libraries(driver);
     std::string records;
     size_t count = 0;
     for (const size_t max_count = driver.get_step_unit_count();
@@ -267,8 +294,11 @@ class IndexBuildHandler final : public ChangeHandler {
     const auto [last_record, done_count] = decode<BuildState>(driver.get_change().state);
     KeyOrder order;
     uint64_t estimated_row_count = 0;
+    bool has_function_call = false;
     driver.read_snapshot([&](TransactionContext& context, const SteppedChange& change) {
-      order = EntryScan(context.connection, get_built_index_name(change)).get_order();
+      const EntryScan scan(context.connection, get_built_index_name(change));
+      order = scan.get_order();
+      has_function_call = scan.has_function_call();
       estimated_row_count = estimate_table_size(context, change.request.table).row_count;
     });
     EntrySorter sorter(order, std::min(get_memory_shares().limit_bytes / 64, kMaxSortBytes),
@@ -276,6 +306,7 @@ class IndexBuildHandler final : public ChangeHandler {
     try {
       TableScanner scanner(order, last_record, sorter);
       while (!scanner.is_finished()) {
+        if (has_function_call) check_same_libraries(driver);
         driver.report_progress({"building index: scanning table", scanner.get_row_count(),
                                 std::max(scanner.get_row_count(), estimated_row_count)});
         driver.read_snapshot([&](TransactionContext& context, const SteppedChange& change) {
@@ -284,7 +315,8 @@ class IndexBuildHandler final : public ChangeHandler {
       }
       submit_entries(
           driver, sorter,
-          {"building index: loading tuples in tree", done_count, done_count + scanner.get_entry_count()});
+          {"building index: loading tuples in tree", done_count, done_count + scanner.get_entry_count()},
+          has_function_call);
     } catch (const Fallback& fallback) {
       throw_unbuildable(driver.get_change(), fallback.reason);
     }

@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/source_text.h"
+#include "sql/long_changes/change_claims.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/schema_change.h"
 
@@ -157,9 +158,16 @@ class BlockRunner {
     if (parsed.request_id || parsed.parameter_count != 0 || (user != nullptr && user->password))
       throw SqlException(sqlstate::kFeatureNotSupported,
                          "a request ID, a parameter or a password in DO is not supported");
+    if (parsed.kind == StatementKind::kWrite && !context_.claimed_change_ids.empty() &&
+        undo_released_changes(context_))
+      clear_schema_caches();
     if (parsed.kind == StatementKind::kWrite || parsed.kind == StatementKind::kRead)
       return void(plan.compile(context_).run({}, nullptr));
     change_schema(context_, plan, {});
+    clear_schema_caches();
+  }
+
+  void clear_schema_caches() {
     context_.schema.clear();
     context_.rows.clear_layouts();
   }
