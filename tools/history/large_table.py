@@ -156,7 +156,8 @@ class LargeTable:
             session.write_once(f"CREATE {session.random.choice(['', 'UNIQUE'])} INDEX history_by_tag "
                                "ON history_large (tag)")
             if session.random.random() < 0.5:
-                session.write_once("ALTER TABLE history_large ADD CONSTRAINT history_check CHECK (version >= 0)")
+                session.write_once(
+                    "ALTER TABLE history_large ADD CONSTRAINT history_check CHECK (version >= 0)")
                 session.write_once("ALTER TABLE history_large DROP CONSTRAINT history_check")
                 session.counts["added_constraints"] += 1
             else:
@@ -179,14 +180,15 @@ class LargeTable:
         while not self._is_stopping.wait(1):
             round_number += 1
             data = "".join(f"{row_id}\t{round_number}\t{'x' * 100}\n" for row_id in range(_LOAD_ROW_COUNT))
+            statement = f"COPY history_loaded FROM STDIN (request_id '{uuid.uuid4()}')"
 
             def copy_rows(connection: Connection) -> None:
-                with connection.cursor().copy(
-                        f"COPY history_loaded FROM STDIN (request_id 'history-load-{round_number}')") as copy:
+                with connection.cursor().copy(statement) as copy:
                     copy.write(data)
 
             session.retry_action(copy_rows)
             session.close()
             session.check_rows("loads", session.read_rows(
-                "SELECT round, count(*) FROM history_loaded GROUP BY round"), [(round_number, _LOAD_ROW_COUNT)])
+                "SELECT round, count(*) FROM history_loaded GROUP BY round"),
+                [(round_number, _LOAD_ROW_COUNT)])
             session.write_once("TRUNCATE history_loaded")
