@@ -245,3 +245,7 @@ After 90 s the small disks made the write-back hurry, reads took 1 to 3 ms, and 
 
 Of these switches, only the first is in the product beside the spreading, and its gain is within its error in each run. The third row shows how large an effect can be by chance.
 Two leads remain. Fewer workers shortened the followers' replay in both runs, but a node that catches up needs all of them, so the count would have to follow the backlog. A CPU for the loader helped followers at 40,000 and hurt them at 80,000.
+
+## Fifth run
+
+Does the default build, without switches, hold the burst for ten minutes with no busy error and right answers, and how long do the loss of the master's site and a power loss stop it? That needs the same six machines.
