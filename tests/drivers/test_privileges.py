@@ -258,3 +258,15 @@ def test_write_to_a_view_needs_the_privilege_on_view_and_table(cluster, connecti
         for statement in ("SET ROLE admin", "SET SESSION AUTHORIZATION admin"):
             with expect_sqlstate("22P02"):
                 user.execute(statement)
+
+
+def test_delete_using_needs_the_columns_of_its_view(cluster, connection, unique_name):
+    connection.execute("""CREATE TABLE {0} (id INT, n INT); CREATE VIEW {0}_view AS TABLE {0};
+                          CREATE ROLE {0} LOGIN PASSWORD 'secret'; GRANT ALL ON {0} TO {0};
+                          GRANT DELETE, SELECT (id) ON {0}_view TO {0}""".format(unique_name))
+    statement = f"DELETE FROM {unique_name}_view USING (SELECT 1) other"
+    with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
+        assert user.execute(f"{statement} WHERE id = 1 RETURNING id").fetchall() == []
+        for clause in ("WHERE n = 1", "RETURNING n"):
+            with expect_sqlstate("42501"):
+                user.execute(f"{statement} {clause}")

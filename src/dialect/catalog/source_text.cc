@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/name_text.h"
 #include "dialect/syntax/identifiers.h"
+#include "dialect/syntax/keyword_names.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
@@ -17,9 +18,10 @@ bool is_column_reference(const TokenCursor& cursor, uint32_t index, std::string_
   const Token& token = cursor.get_token(index);
   const Token& next = cursor.get_token(index + 1);
   if (!token.is_identifier() || !equals_ignoring_case(unquote_token(token), column)) return false;
-  if (token.kind == TokenKind::kWord && is_reserved_word(token) &&
-      !token.is_any({"COMMIT", "INDEX", "TRANSACTION"}))
+  if (token.kind == TokenKind::kWord && is_reserved_word(token) && !is_unreserved_keyword(token))
     return false;
+  // The other such words are keywords in an expression only before a parenthesis.
+  if (token.is("ESCAPE") && index > 0 && !is_keyword_name(cursor, index)) return false;
   return !next.is_any({"(", "."}) && next.kind != TokenKind::kString &&
          !cursor.get_token(index - 1).is_any({"::", "AS", "COLLATE"}) &&
          !(next.is("FROM") && cursor.get_token(index - 2).is("EXTRACT"));

@@ -10,6 +10,7 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/syntax/lowering.h"
+#include "dialect/syntax/object_positions.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 
@@ -79,9 +80,12 @@ std::optional<Projection> read_projection(TokenCursor& cursor, Schema& schema, i
                                     !cursor.peek_token().is_any({"WHERE", "ORDER", "LIMIT", "OFFSET"})))
     cursor.read_token();
   Projection result{source->table, {}, source->has_condition || cursor.peek_token().is("WHERE")};
-  if (cursor.peek_token().is_any({"WHERE", "ORDER"}))
-    skip_terms_until(
-        cursor, {"GROUP", "HAVING", "WINDOW", "UNION", "EXCEPT", "INTERSECT", "LIMIT", "OFFSET", "FETCH"});
+  if (cursor.peek_token().is("WHERE"))
+    skip_terms_until(cursor, {"GROUP", "HAVING", "WINDOW", "UNION", "EXCEPT", "INTERSECT", "ORDER", "LIMIT",
+                              "OFFSET", "FETCH"});
+  if (cursor.peek_token().is("ORDER") &&
+      changes_row_count(cursor.get_text(skip_terms_until(cursor, {"LIMIT", "OFFSET", "FETCH"})), schema))
+    return std::nullopt;
   if (!cursor.is_at_end() && !cursor.peek_token().is(")")) return std::nullopt;
   for (const TokenRange item : items) add_item(cursor, item, *source, result);
   return result;
@@ -178,8 +182,45 @@ class ViewWriteLowering {
                           Token{.text = unquote_token(token)}.is_any(
                               {write_.target.get_visible_name(), "old", "new", "excluded"}) &&
                           (!cursor_.get_token(index + 1).is(".") ||
-                           (cursor_.get_token(index + 2).is("*") && cursor_.get_token(index - 1).is("(")));
+                           (cursor_.get_token(index + 2).is("*") && !begins_returned_star(index)));
       if (is_row) refuse_write("that uses its whole row");
+    }
+    check_table_names();
+  }
+
+  bool begins_returned_star(uint32_t index) const {
+    return std::ranges::any_of(write_.block.items, [&](const ResultItem& item) {
+      return !item.expression && item.range.begin == index;
+    });
+  }
+
+  // A column that the view omits would capture a whole-row reference to another table of the same name.
+  void check_table_names() const {
+    std::set<uint32_t> name_indexes;  // The tokens that can name a table or its alias.
+    for (const ObjectPosition& position : list_object_positions(cursor_)) {
+      if (position.role != NameRole::kRelation) continue;
+      const uint32_t index = position.index + (position.has_schema ? 2 : 0);
+      name_indexes.insert({index, index + 1});
+    }
+    std::set<std::string> table_names;
+    std::set<std::string> reference_names;
+    for (uint32_t index = 1; index < cursor_.get_token_count(); ++index) {
+      const Token& previous = cursor_.get_token(index - 1);
+      const Token& next = cursor_.get_token(index + 1);
+      if (!cursor_.get_token(index).is_identifier()) continue;
+      const std::string name = to_lower(unquote_token(cursor_.get_token(index)));
+      if (name_indexes.contains(index) || previous.is_any({")", "AS"}) ||
+          (next.is("AS") && cursor_.get_token(index + 2).is_any({"(", "MATERIALIZED", "NOT"})))
+        table_names.insert(name);
+      else if (!previous.is(".") && !next.is_any({".", "("}))
+        reference_names.insert(name);
+    }
+    for (const TableColumn& column : projection_.table->columns) {
+      const std::string name = to_lower(column.name);
+      if (table_names.contains(name) && reference_names.contains(name) &&
+          find_by_name(projection_.columns, name) == nullptr)
+        refuse_write("with a table or alias that is named like its omitted column " +
+                     quote_for_message(column.name));
     }
   }
 
@@ -191,28 +232,34 @@ class ViewWriteLowering {
 
   std::string format_column_list() const {
     const QueryBlock& block = write_.source->blocks.front();
+    size_t value_count = block.rows.empty() ? block.items.size() : block.rows.front().size();
+    if (value_count == 0 ||
+        std::ranges::any_of(block.items, [](const ResultItem& item) { return !item.expression; }))
+      value_count = projection_.columns.size();
     std::vector<std::string> names;
     for (const MappedColumn& column : projection_.columns) {
-      if (block.rows.empty() || names.size() < block.rows.front().size())
-        names.push_back(get_table_column(column));
+      if (names.size() < value_count) names.push_back(get_table_column(column));
     }
     return fmt::format(" ({})", quote_identifiers(names));
   }
 
   // The view itself tells which rows it has.
   void add_row_condition() {
+    const std::string view_alias = equals_ignoring_case(write_.target.get_visible_name(), "quorate_view")
+                                       ? "quorate_other_view"
+                                       : "quorate_view";
     std::vector<std::string> equalities;
     for (const TableColumn& key : projection_.table->columns) {
       if (!key.is_key) continue;
       const auto column = std::ranges::find(projection_.columns, key.name, &MappedColumn::table_column);
       if (column == projection_.columns.end())
         refuse_write("that has a condition and lacks its table's primary key");
-      equalities.push_back(fmt::format("quorate_view.{} = {}.{}", quote_identifier(column->name), alias_,
+      equalities.push_back(fmt::format("{}.{} = {}.{}", view_alias, quote_identifier(column->name), alias_,
                                        quote_identifier(key.name)));
     }
     if (equalities.empty()) refuse_write("that has a condition, on a table without a primary key,");
-    const std::string test = fmt::format("EXISTS (SELECT 1 FROM {} AS quorate_view WHERE {})",
-                                         format_name(view_), fmt::join(equalities, " AND "));
+    const std::string test = fmt::format("EXISTS (SELECT 1 FROM {} AS {} WHERE {})", format_name(view_),
+                                         view_alias, fmt::join(equalities, " AND "));
     const uint32_t end = write_.block.source_range.end;
     if (write_.block.conditions.empty()) {
       if (edits_.back().range.end == end) return void(edits_.back().text += " WHERE " + test);

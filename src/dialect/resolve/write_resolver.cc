@@ -233,7 +233,13 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
     Scope scope{.parent = &statement_scope, .sources = {target}};
     resolve_joined_tables(write, scope);
     // A view has no key by which to find the joined rows.
-    if (!table.view_sql.empty() && !is_stored_) lower_view_write(write, table, context_.schema, cursor_);
+    if (!table.view_sql.empty() && !is_stored_) {
+      if (write.is_delete) {
+        for (Expression& condition : write.block.conditions) resolve_condition(condition, scope, "WHERE");
+        resolve_returning(write, scope);
+      }
+      lower_view_write(write, table, context_.schema, cursor_);
+    }
     write.is_delete ? lower_delete_using(write, target, cursor_)
                     : lower_merge(write, scope.sources.back(), target, cursor_);
   }

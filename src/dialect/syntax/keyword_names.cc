@@ -13,10 +13,11 @@ bool precedes_operand(const Token& token) {
 
 bool follows_operand(const Token& token) {
   return token.kind == TokenKind::kEnd || (token.kind == TokenKind::kOperator && !token.is("(")) ||
-         token.is_any({"AS",    "IS",     "IN",    "NOT",       "LIKE",    "ILIKE",  "BETWEEN",
-                       "AND",   "OR",     "ASC",   "DESC",      "NULLS",   "WHEN",   "THEN",
-                       "ELSE",  "END",    "FROM",  "WHERE",     "GROUP",   "HAVING", "ORDER",
-                       "LIMIT", "OFFSET", "UNION", "RETURNING", "COLLATE", "AT"});
+         token.is_any({"AS",        "IS",      "IN",        "NOT",    "LIKE",  "ILIKE", "BETWEEN", "AND",
+                       "OR",        "ASC",     "DESC",      "NULLS",  "WHEN",  "THEN",  "ELSE",    "END",
+                       "FROM",      "WHERE",   "GROUP",     "HAVING", "ORDER", "LIMIT", "OFFSET",  "UNION",
+                       "RETURNING", "COLLATE", "AT",        "JOIN",   "INNER", "LEFT",  "RIGHT",   "FULL",
+                       "CROSS",     "EXCEPT",  "INTERSECT", "FETCH",  "FOR",   "ROWS",  "RANGE"});
 }
 
 // Whether a statement, or an action of MERGE, begins at `index`.
@@ -44,6 +45,11 @@ bool begins_column_definition(const TokenCursor& cursor, uint32_t index) {
 
 }  // namespace
 
+bool is_unreserved_keyword(const Token& token) {
+  return token.is_any({"ADD", "ALTER", "AUTOINCREMENT", "COMMIT", "DELETE", "DROP", "ESCAPE", "EXISTS", "IF",
+                       "INDEX", "INSERT", "NOTHING", "RAISE", "SET", "TRANSACTION", "UPDATE", "VALUES"});
+}
+
 bool is_keyword_name(const TokenCursor& cursor, uint32_t index) {
   const Token& token = cursor.get_token(index);
   if (token.kind != TokenKind::kWord || index == 0) return false;
@@ -51,9 +57,7 @@ bool is_keyword_name(const TokenCursor& cursor, uint32_t index) {
   // These are keywords only in the first tokens of a statement.
   if (token.is_any({"COMMIT", "INDEX", "TRANSACTION"}))
     return index > 2 || !previous.is_any({"CREATE", "UNIQUE", "DROP", "ALTER"});
-  if (!token.is_any({"ADD", "ALTER", "AUTOINCREMENT", "DELETE", "DROP", "ESCAPE", "EXISTS", "IF", "INSERT",
-                     "NOTHING", "RAISE", "SET", "UPDATE", "VALUES"}))
-    return false;
+  if (!is_unreserved_keyword(token)) return false;
   const Token& next = cursor.get_token(index + 1);
   if (previous.is(".") || next.is(".") || begins_column_definition(cursor, index)) return true;
   return precedes_operand(previous) && follows_operand(next) && !begins_write(cursor, index) &&

@@ -41,6 +41,21 @@ bool has_signature_type(const SqlFunction& function, const CatalogEntry& object)
           std::ranges::any_of(function.result_columns, names_object, &FunctionParameter::type_sql));
 }
 
+// Whether the body can refer to a column as `name`, without a table's name.
+bool has_unqualified_name(const SqlFunction& function, const std::string& name) {
+  const TokenCursor cursor(function.query);
+  std::set<uint32_t> object_indexes;
+  for (const ObjectPosition& position : list_object_positions(cursor)) object_indexes.insert(position.index);
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    if (token.is_identifier() && equals_ignoring_case(unquote_token(token), name) &&
+        !object_indexes.contains(index) && !cursor.get_token(index - 1).is_any({".", "AS", "::"}) &&
+        !cursor.get_token(index + 1).is_any({".", "("}))
+      return true;
+  }
+  return false;
+}
+
 // A body that does not compile reads nothing.
 bool reads_column(TransactionContext& context, const CatalogEntry& function, const CatalogEntry& relation,
                   const std::string& column) {
@@ -86,7 +101,8 @@ std::vector<CatalogEntry> list_column_functions(TransactionContext& context, con
 void check_new_column_unbound(TransactionContext& context, const CatalogEntry& relation,
                               const std::string& column) {
   const auto functions = list_functions(context, [&](const CatalogEntry&, const SqlFunction& function) {
-    return has_bound_name(function, relation) && find_by_name(function.parameters, column) != nullptr;
+    return has_bound_name(function, relation) &&
+           (find_by_name(function.parameters, column) != nullptr || has_unqualified_name(function, column));
   });
   if (!functions.empty())
     throw_dependent_error(fmt::format(R"(give "{}" a column "{}")", relation.name, column), "function",
