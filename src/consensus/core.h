@@ -1,5 +1,5 @@
 // The consensus state machine of one node. It has no I/O, threads or clock: the driver calls the inputs,
-// then take_output, and does what that returns. docs/guarantees.md describes the protocol.
+// then take_output, and does what that returns. docs/consensus.md describes the protocol.
 #pragma once
 
 #include <memory>

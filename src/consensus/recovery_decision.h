@@ -1,4 +1,4 @@
-// The rules by which a node that has started may vote again. docs/guarantees.md states them.
+// The rules by which a node that has started may vote again. docs/consensus.md states them.
 #pragma once
 
 #include <map>

@@ -133,6 +133,35 @@ def test_date_style_keeps_its_field_order(connection):
             connection.execute(f"SET DateStyle = '{value}'")
 
 
+@pytest.mark.parametrize("order", ["DMY", "YMD"])
+def test_date_that_depends_on_another_field_order_is_refused(connection, unique_name, order):
+    connection.execute(f"CREATE TABLE {unique_name} (day DATE, source TEXT)")
+    connection.execute(f"INSERT INTO {unique_name} VALUES (NULL, '01/02/2026')")
+
+    def copy_date():
+        with connection.cursor().copy(f"COPY {unique_name} (day) FROM STDIN") as copy:
+            copy.write("01/02/2026\n")
+
+    conversions = [
+        lambda: connection.execute("SELECT '01/02/2026'::date"),
+        lambda: connection.execute("SELECT %s::timestamp", ["01.02.2026 10:00"]),
+        lambda: connection.execute("SELECT '{01/02/2026}'::date[]"),
+        lambda: connection.execute("SELECT '03 Feb 04'::date"),
+        lambda: connection.execute(f"INSERT INTO {unique_name} (day) VALUES (%s)", ["01/02/2026"]),
+        lambda: connection.execute(f"UPDATE {unique_name} SET day = source::date"),
+        copy_date]
+    for convert in conversions * 3:  # Their plans are then cached.
+        convert()
+    connection.execute(f"SET DateStyle = {order}; SET TimeZone = 'Europe/Paris'")
+    for convert in conversions:
+        with pytest.raises(errors.FeatureNotSupported, match="DateStyle"):
+            convert()
+    query = "SELECT '2026/02/01'::date::text, '1 Feb 2026 10:00'::timestamptz::text"
+    assert connection.execute(query).fetchone() == ("2026-02-01", "2026-02-01 10:00:00+01")
+    connection.execute("RESET ALL")
+    assert connection.execute("SELECT '01/02/2026'::date::text").fetchone() == ("2026-01-02",)
+
+
 def test_read_keeps_its_min_commit_index(connection, items):
     with pytest.raises((errors.QueryCanceled, errors.CannotConnectNow)):
         connection.execute(f"SET statement_timeout = 300; SET quorate.min_commit_index = {UNREACHED_INDEX}; "

@@ -60,6 +60,7 @@ class DatetimeDecoder {
       read_field(field, may_be_date);
     }
     if (prefix_ != Prefix::kNone) throw_syntax_error();
+    check_date_order();
     const int64_t time_of_day_us = get_time_of_day();
     if (type_ == Type::kTime && !has_any(kDate)) {
       // Without a date, a region has no one offset.
@@ -172,6 +173,7 @@ class DatetimeDecoder {
           has_any(kMonth) && !has_month_name_ && !has_any(kDay) && month_ >= 1 && month_ <= 31;
       add_parts(follows_day ? kDay : kMonth);
       if (follows_day) day_ = month_;
+      is_month_assumed_ = false;
       month_ = month;
       has_month_name_ = true;
     } else if (find_name(kWeekdayNames, word) != 0 && type_ != Type::kTime) {
@@ -231,6 +233,16 @@ class DatetimeDecoder {
                 time_us % kMicrosecondsPerMinute};
   }
 
+  // An index may contain this conversion, so the session may only refuse it, and not change its result.
+  void check_date_order() const {
+    if (!(is_month_assumed_ || has_short_year_) || !get_session_time_zone().has_other_date_order()) return;
+    throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                             .message = fmt::format("the date {} depends on the field order of DateStyle, "
+                                                    "and only MDY is supported for such input",
+                                                    quote_for_message(text_)),
+                             .hint = "Write it as 2026-02-01, or use to_date(text, 'DD/MM/YYYY')."});
+  }
+
   // Reads three parts with delimiters, or a year and a day of the year. A month's name decides the order.
   void read_date(std::string_view text) {
     std::vector<std::string_view> numbers;
@@ -275,6 +287,7 @@ class DatetimeDecoder {
     const Part part = is_year ? kYear : has_any(kMonth) ? kDay : kMonth;
     (part == kYear ? year_ : part == kMonth ? month_ : day_) = number;
     if (is_year) has_short_year_ = !is_long;
+    is_month_assumed_ |= part == kMonth && date_parts == 0;
     add_parts(part);
   }
 
@@ -347,6 +360,7 @@ class DatetimeDecoder {
   std::string zone_name_;
   bool has_month_name_ = false;
   bool has_short_year_ = false;
+  bool is_month_assumed_ = false;  // Only the order MDY made the first number a month.
   bool is_afternoon_ = false;
   bool is_before_year_1_ = false;
 };

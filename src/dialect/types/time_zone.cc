@@ -213,12 +213,15 @@ TimeZone get_session_time_zone() {
 }
 
 TimeZoneScope::TimeZoneScope(std::string_view name) : previous_zone_(session_time_zone) {
+  const bool has_other_date_order = name.ends_with(kOtherDateOrderSuffix);
+  if (has_other_date_order) name.remove_suffix(kOtherDateOrderSuffix.size());
   const std::optional<TimeZone> zone = name.empty() ? TimeZone() : TimeZone::parse_name(name);
   if (!zone) {
     throw SqlException(sqlstate::kInvalidTimeZoneDisplacementValue,
                        fmt::format("time zone {} not recognized", quote_for_message(name)));
   }
   session_time_zone = *zone;
+  session_time_zone.has_other_date_order_ = has_other_date_order;
 }
 
 TimeZoneScope::~TimeZoneScope() {

@@ -8,6 +8,10 @@
 
 namespace quorate::sql {
 
+// Follows the name of a session's zone if its DateStyle is DMY or YMD. Both settings decide how a text
+// becomes a time, so log entries, plans and definitions keep them together.
+inline constexpr std::string_view kOtherDateOrderSuffix = ";not MDY";
+
 // A region of the IANA database, or a fixed offset. The default is UTC. Offsets are seconds east of UTC.
 class TimeZone {
  public:
@@ -30,7 +34,8 @@ class TimeZone {
 
   // Such as EST or +05.
   std::string get_abbreviation(int64_t unix_time_s) const;
-  bool is_utc() const { return *this == TimeZone(); }
+  bool is_utc() const { return region_index_ < 0 && fixed_offset_s_ == 0; }
+  bool has_other_date_order() const { return has_other_date_order_; }
   int32_t get_offset_at_utc(int64_t unix_time_s) const;
   // As in PostgreSQL, a skipped local time has the offset before the transition, and a repeated one the
   // offset after it.
@@ -39,12 +44,16 @@ class TimeZone {
   bool operator==(const TimeZone&) const = default;
   template <typename State>
   friend State AbslHashValue(State state, TimeZone zone) {  // NOLINT(readability-identifier-naming)
-    return State::combine(std::move(state), zone.region_index_, zone.fixed_offset_s_);
+    return State::combine(std::move(state), zone.region_index_, zone.fixed_offset_s_,
+                          zone.has_other_date_order_);
   }
 
  private:
+  friend class TimeZoneScope;
+
   int32_t region_index_ = -1;
   int32_t fixed_offset_s_ = 0;  // Applies if `region_index_` is negative.
+  bool has_other_date_order_ = false;
 };
 
 // Formats an offset as PostgreSQL does: +00, -03:30 or -04:56:02.
@@ -61,7 +70,8 @@ TimeZone get_session_time_zone();
 // Sets the result of get_session_time_zone during its lifetime. Must not span a coroutine's suspension.
 class TimeZoneScope {
  public:
-  // An empty `name` means UTC. Throws SqlException if TimeZone::parse_name refuses it.
+  // An empty `name` means UTC, and kOtherDateOrderSuffix may follow. Throws SqlException if
+  // TimeZone::parse_name refuses it.
   explicit TimeZoneScope(std::string_view name);
   TimeZoneScope(const TimeZoneScope&) = delete;
   TimeZoneScope& operator=(const TimeZoneScope&) = delete;

@@ -135,7 +135,7 @@ Text apply_client_encoding(SettingValues& /*values*/, std::string_view text) {
   return is_any_of(name, {"utf8", "unicode", "sqlascii"}) ? Text("UTF8") : std::nullopt;
 }
 
-// The field order changes no answer, because only ISO 8601 input is accepted. It stays if `text` has none.
+// The field order stays if `text` has none.
 Text apply_date_style(SettingValues& values, std::string_view text) {
   Text style;
   for (const auto item : absl::StrSplit(std::string(text), ',')) {
@@ -151,14 +151,20 @@ Text apply_date_style(SettingValues& values, std::string_view text) {
     style = item_style;
   }
   const auto previous = values.texts->find("datestyle");
-  return style.value_or(previous == values.texts->end() ? kDefaultDateStyle : previous->second);
+  if (!style) style = previous == values.texts->end() ? kDefaultDateStyle : previous->second;
+  if (values.time_zone.ends_with(sql::kOtherDateOrderSuffix))
+    values.time_zone.resize(values.time_zone.size() - sql::kOtherDateOrderSuffix.size());
+  if (style != kDefaultDateStyle) values.time_zone += sql::kOtherDateOrderSuffix;
+  return style;
 }
 
 Text apply_time_zone(SettingValues& values, std::string_view text) {
   std::string name;
   const std::optional<sql::TimeZone> zone = sql::TimeZone::parse_name(text, &name);
   if (!zone) return std::nullopt;
+  const bool has_other_date_order = values.time_zone.ends_with(sql::kOtherDateOrderSuffix);
   values.time_zone = zone->is_utc() ? "" : name;
+  if (has_other_date_order) values.time_zone += sql::kOtherDateOrderSuffix;
   return name;
 }
 

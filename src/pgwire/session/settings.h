@@ -24,7 +24,7 @@ struct SettingValues {
   bool is_linearizable = true;
   Index min_commit_index;
   std::string request_id;
-  std::string time_zone;  // Empty for UTC under any name.
+  std::string time_zone;  // For sql::TimeZoneScope. Its name is empty for UTC.
   // With the user's name for $user. Empty if every name is in public, or must be qualified.
   std::string search_path;
   bool is_search_path_default = true;  // It is "$user", public. `search_path` is then empty.
