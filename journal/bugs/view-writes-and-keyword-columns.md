@@ -10,6 +10,6 @@ A comparison of about 150 handwritten cases and of 17 keywords in 73 statements 
 | With the alias `quorate_view`, a write changed rows outside the view. | The test of the view's condition had that alias too. | It takes another. |
 | A view with an aggregate only in `ORDER BY` took writes. | Only its items were searched. | That clause is searched too. |
 | An index, a check or a generated column on an unquoted column such as `set` did not follow `RENAME`, `TYPE` or `DROP`. Its dump named a missing column, and an index kept the former type's arithmetic. | `reads_column` had its own, shorter list of the keywords that can be names. | It shares the parser's list. |
-| After `ADD COLUMN`, a `RETURN` body read the new column in place of an outer query's. | The body is text, and only parameters were protected. | 2BP01 if the body has the name without a qualifier. |
+| After `ADD COLUMN`, a `RETURN` body read the new column in place of an outer query's, or in a natural join or a `*`. | The body is text, and only parameters were protected. | 2BP01 if the body has the name without a qualifier, a natural join, or a `*` whose columns can matter. |
 
 The tests are in `tests/drivers/agreement` (`view_writes`, `keyword_names`, `sql_functions`) and `test_privileges.py`.

@@ -209,7 +209,8 @@ class ViewWriteLowering {
       const Token& next = cursor_.get_token(index + 1);
       if (!cursor_.get_token(index).is_identifier()) continue;
       const std::string name = to_lower(unquote_token(cursor_.get_token(index)));
-      if (name_indexes.contains(index) || previous.is_any({")", "AS"}) ||
+      if (name_indexes.contains(index) || previous.is(")") ||
+          (previous.is("AS") && (name_indexes.contains(index - 2) || cursor_.get_token(index - 2).is(")"))) ||
           (next.is("AS") && cursor_.get_token(index + 2).is_any({"(", "MATERIALIZED", "NOT"})))
         table_names.insert(name);
       else if (!previous.is(".") && !next.is_any({".", "("}))

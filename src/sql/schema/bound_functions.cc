@@ -56,6 +56,24 @@ bool has_unqualified_name(const SqlFunction& function, const std::string& name) 
   return false;
 }
 
+// Whether a new column could change the body's result through a natural join or a *. It cannot in
+// EXISTS (SELECT * ...), or behind the result's columns in a body that reads one table.
+bool depends_on_column_set(const SqlFunction& function) {
+  const TokenCursor cursor(function.query);
+  const bool has_one_table =
+      std::ranges::count(list_object_positions(cursor), NameRole::kRelation, &ObjectPosition::role) == 1;
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    const Token& previous = cursor.get_token(index - 1);
+    if (previous.is("NATURAL")) return true;
+    if (!cursor.get_token(index).is("*") || !previous.is_any({"SELECT", "DISTINCT", "ALL", ",", "."}))
+      continue;
+    const bool is_harmless = previous.is("SELECT") && cursor.get_token(index + 1).is("FROM") &&
+                             (index == 1 ? has_one_table : cursor.get_token(index - 3).is("EXISTS"));
+    if (!is_harmless) return true;
+  }
+  return false;
+}
+
 // A body that does not compile reads nothing.
 bool reads_column(TransactionContext& context, const CatalogEntry& function, const CatalogEntry& relation,
                   const std::string& column) {
@@ -102,7 +120,8 @@ void check_new_column_unbound(TransactionContext& context, const CatalogEntry& r
                               const std::string& column) {
   const auto functions = list_functions(context, [&](const CatalogEntry&, const SqlFunction& function) {
     return has_bound_name(function, relation) &&
-           (find_by_name(function.parameters, column) != nullptr || has_unqualified_name(function, column));
+           (find_by_name(function.parameters, column) != nullptr || has_unqualified_name(function, column) ||
+            depends_on_column_set(function));
   });
   if (!functions.empty())
     throw_dependent_error(fmt::format(R"(give "{}" a column "{}")", relation.name, column), "function",

@@ -13,7 +13,7 @@ std::vector<CatalogEntry> list_bound_functions(TransactionContext& context, cons
 std::vector<CatalogEntry> list_column_functions(TransactionContext& context, const CatalogEntry& relation,
                                                 const std::string& column);
 
-// Throws 2BP01 if a new `column` of `relation` could capture a parameter or another column in a bound body.
+// Throws 2BP01 if a new `column` of `relation` could change the meaning of a bound body.
 void check_new_column_unbound(TransactionContext& context, const CatalogEntry& relation,
                               const std::string& column);
 
