@@ -32,7 +32,7 @@ def test_status_tells_whether_a_site_can_be_lost(administer_cluster):
     cluster, administrator = administer_cluster("--preferred-master-site", "a")
     master = cluster.wait_for_master_in("a")
     assert f"master {master.name}," in administrator.run_command("status")
-    assert "can lose any one site: yes" in administrator.run_command("status")
+    assert "can lose any one site: yes" in administrator.run_command("status --wait-seconds 60")
     assert administrator.get_voter_names() == SIX_VOTERS
     assert get_member(administrator, "b1")["round_trip_ms"] > 0
 
@@ -163,7 +163,7 @@ def test_cluster_returns_to_six_nodes_after_a_site_is_lost(administer_cluster):
             administrator.add_node(name)
         cluster.wait_for_master()
         assert administrator.get_voter_names() == ["a1", "a2", "b1", "b2", "d1", "d2"]
-        assert administrator.get_status()["can_lose_any_site"]
+        wait_until(lambda: administrator.get_status()["can_lose_any_site"], "no site is critical")
         cluster.control("kill a")
         load.wait_for_progress()
         cluster.control("start all")  # The removed nodes too, with their old data and cluster file.

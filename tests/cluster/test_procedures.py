@@ -57,3 +57,12 @@ def test_raise_in_a_trigger_aborts_the_command(connection, table):
     with expect_sqlstate("P0001"):
         connection.execute(f"INSERT INTO {table} VALUES (1, 'a'), (2, 'b')")
     assert connection.execute(f"SELECT * FROM {table}").fetchall() == []
+
+
+def test_renamed_column_does_not_become_the_parameter_of_its_name(connection, table):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'a'), (2, 'b')")
+    connection.execute(f"CREATE PROCEDURE {table}(id INT) AS $$ DELETE FROM {table} WHERE id = :id $$")
+    connection.execute(f"ALTER TABLE {table} RENAME id TO number")
+    with expect_sqlstate("42703"):
+        connection.execute(f"CALL {table}(1)")
+    assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (2,)

@@ -34,9 +34,12 @@ def test_followers_copy_the_layout_of_the_master_in_turn(deploy):
         with contextlib.closing(FailoverClient([master], threading.Event())) as client:
             client.fetch_value(f"INSERT INTO notes VALUES ({keys[-1]}, randomblob(10000)) RETURNING id "
                                f"WITH (request_id = '{keys[-1]}')")
-        return all("serves SQL" in node.read_log().partition("received a snapshot")[2] and node.is_healthy()
-                   for node in followers)
+        # Another node may have been the master first, and a follower that copied it must copy again.
+        copy_count = sum("received a snapshot" in node.read_log() for node in deployment.nodes)
+        if copy_count < 2 or not all(node.is_healthy() for node in deployment.nodes):
+            return False
+        with contextlib.suppress(AssertionError):  # A node restarts after its copy.
+            return "a1, b1, c1 have identical pages" in deployment.run_command("verify")
 
-    wait_until(write_until_copied, "both followers have copied the master")
-    assert "a1, b1, c1 have identical pages" in deployment.run_command("verify")
+    wait_until(write_until_copied, "two nodes have copied the third")
     assert followers[0].query("SELECT count(*) FROM notes") == [(len(keys) + 1,)]

@@ -17,6 +17,18 @@
 namespace quorate::sql {
 namespace {
 
+// In such a procedure a bare name is always a column. Otherwise `id = :id` would become true for all rows when
+// the column is renamed.
+bool has_colon_parameter(const ProcedureDetails& procedure) {
+  return std::ranges::any_of(procedure.statements, [](const std::string& statement) {
+    const TokenCursor cursor(statement);
+    for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+      if (cursor.get_token(index).kind == TokenKind::kNamedParameter) return true;
+    }
+    return false;
+  });
+}
+
 // Bounds the memory of the placeholders that each * expands to.
 constexpr size_t kPlaceholderNodeCount = 4;
 
@@ -256,6 +268,7 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
   // As in PostgreSQL, a column hides a parameter of its name.
   if (const ProcedureDetails* procedure = context_.procedure;
       procedure != nullptr && find_by_name(procedure->parameters, name) != nullptr &&
+      !has_colon_parameter(*procedure) &&
       (qualifier.empty() || (qualifier == procedure->name && scope.find_source(qualifier) == nullptr)))
     restart_translation(cursor_, {{expression.range, " :" + name}});
   const Source* source = qualifier.empty() ? nullptr : scope.find_source(qualifier);
