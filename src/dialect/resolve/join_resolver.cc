@@ -54,10 +54,21 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
   const size_t left_index = scope.sources.size();
   add_sources(join.left, scope);
   const size_t right_index = scope.sources.size();
-  // The right side of such a join cannot refer to the left one, even with LATERAL.
+  // The right side of a RIGHT or FULL JOIN cannot refer to earlier tables. With strict typing they stay
+  // visible, so that their names do not resolve to an outer query's.
   const size_t first_visible_index = scope.first_visible_index;
-  if (join.preserves_right) scope.first_visible_index = right_index;
+  if (join.preserves_right && !has_strict_typing()) scope.first_visible_index = right_index;
+  size_t& referenced_index = scope.progress.first_referenced_index;
+  const size_t earlier_referenced_index = std::exchange(referenced_index, SIZE_MAX);
   add_sources(join.right, scope);
+  if (join.preserves_right && referenced_index < left_index)
+    cursor_.throw_unsupported(join.range.begin, "a LATERAL reference on the right of a RIGHT or FULL JOIN");
+  if (join.preserves_right && referenced_index < right_index) {
+    cursor_.throw_error(join.range.begin, sqlstate::kInvalidColumnReference,
+                        fmt::format("invalid reference to FROM-clause entry for table {}",
+                                    quote_for_message(scope.sources[referenced_index].name)));
+  }
+  referenced_index = std::min(referenced_index, earlier_referenced_index);
   scope.first_visible_index = first_visible_index;
   const std::span<Source> left = std::span(scope.sources).subspan(left_index, right_index - left_index);
   const std::span<Source> right = std::span(scope.sources).subspan(right_index);

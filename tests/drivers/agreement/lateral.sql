@@ -31,3 +31,8 @@ SELECT u.id, j.* FROM users u JOIN (reports r LEFT JOIN LATERAL (SELECT amount F
 SELECT r.id, r.title, count(n) FROM users u, ((reports r CROSS JOIN LATERAL (SELECT u.id AS n) x) JOIN rates ON true) GROUP BY r.id;
 SELECT u.id, r::text FROM users u LEFT JOIN (reports r CROSS JOIN LATERAL (SELECT u.id AS n) x) ON r.user_id = n;
 CREATE VIEW v AS SELECT u.id, r.title, e.amount FROM users u, LATERAL (SELECT id, title FROM reports WHERE user_id = u.id) r RIGHT JOIN expenses e ON e.report_id = r.id; ALTER TABLE reports RENAME title TO subject; TABLE v;
+SELECT (SELECT sum(n) FROM users u, rates RIGHT JOIN LATERAL (SELECT u.id AS n) x ON true) FROM users u;
+SELECT (SELECT sum(n) FROM users u, rates FULL JOIN generate_series(1, manager_id) n ON true) FROM users;
+-- expect: error
+SELECT (SELECT sum(n) FROM users u FULL JOIN generate_series(1, manager_id) n ON n = u.id) FROM users;
+SELECT * FROM users u RIGHT JOIN LATERAL (SELECT u.id) x ON true;
