@@ -38,3 +38,5 @@ CREATE TABLE plan_pairs (id INT PRIMARY KEY, team INT, code INT, UNIQUE (team, c
 -- expect: answer
 CREATE TABLE k (name TEXT, wide NUMERIC(19,4), n INT); CREATE INDEX ON k (lower(name)); CREATE INDEX ON k (wide); CREATE INDEX ON k ((n + 1)); INSERT INTO k VALUES ('AMAZON', 12.5, 1), ('9', 1.70001, 2), (NULL, NULL, NULL), ('x', 3, 6); SELECT id, name FROM expenses LEFT JOIN k ON lower(name) = merchant; SELECT id, name FROM expenses JOIN k ON amount = wide; SELECT id, name FROM expenses, k WHERE wide = quantity; SELECT id, name FROM expenses, k WHERE n + 1 = quantity AND NOT merchant = lower(name);
 CREATE TABLE k (id INT, n NUMERIC(12,2)); CREATE INDEX ON k (n); INSERT INTO k VALUES (3, 1), (2, 2); SELECT id FROM k JOIN (SELECT sum(n) AS n FROM k) s ON k.id = s.n;
+SELECT r.id, u.id, x.n FROM users u JOIN users m ON m.id = u.manager_id RIGHT JOIN reports r ON r.user_id = u.id JOIN (SELECT id AS n FROM reports UNION ALL SELECT report_id FROM expenses) x ON x.n = r.id;
+SELECT r.id, u.id, x.n FROM users u JOIN users m ON m.id = u.manager_id FULL JOIN reports r ON r.user_id = u.id, (SELECT id AS n FROM users UNION ALL SELECT id FROM reports) x;
