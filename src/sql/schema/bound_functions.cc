@@ -41,6 +41,39 @@ bool has_signature_type(const SqlFunction& function, const CatalogEntry& object)
           std::ranges::any_of(function.result_columns, names_object, &FunctionParameter::type_sql));
 }
 
+// Whether the body can refer to a column as `name`, without a table's name.
+bool has_unqualified_name(const SqlFunction& function, const std::string& name) {
+  const TokenCursor cursor(function.query);
+  std::set<uint32_t> object_indexes;
+  for (const ObjectPosition& position : list_object_positions(cursor)) object_indexes.insert(position.index);
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    if (token.is_identifier() && equals_ignoring_case(unquote_token(token), name) &&
+        !object_indexes.contains(index) && !cursor.get_token(index - 1).is_any({".", "AS", "::"}) &&
+        !cursor.get_token(index + 1).is_any({".", "("}))
+      return true;
+  }
+  return false;
+}
+
+// Whether a new column could change the body's result through a natural join or a *. It cannot in
+// EXISTS (SELECT * ...), or behind the result's columns in a body that reads one table.
+bool depends_on_column_set(const SqlFunction& function) {
+  const TokenCursor cursor(function.query);
+  const bool has_one_table =
+      std::ranges::count(list_object_positions(cursor), NameRole::kRelation, &ObjectPosition::role) == 1;
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    const Token& previous = cursor.get_token(index - 1);
+    if (previous.is("NATURAL")) return true;
+    if (!cursor.get_token(index).is("*") || !previous.is_any({"SELECT", "DISTINCT", "ALL", ",", "."}))
+      continue;
+    const bool is_harmless = previous.is("SELECT") && cursor.get_token(index + 1).is("FROM") &&
+                             (index == 1 ? has_one_table : cursor.get_token(index - 3).is("EXISTS"));
+    if (!is_harmless) return true;
+  }
+  return false;
+}
+
 // A body that does not compile reads nothing.
 bool reads_column(TransactionContext& context, const CatalogEntry& function, const CatalogEntry& relation,
                   const std::string& column) {
@@ -86,7 +119,9 @@ std::vector<CatalogEntry> list_column_functions(TransactionContext& context, con
 void check_new_column_unbound(TransactionContext& context, const CatalogEntry& relation,
                               const std::string& column) {
   const auto functions = list_functions(context, [&](const CatalogEntry&, const SqlFunction& function) {
-    return has_bound_name(function, relation) && find_by_name(function.parameters, column) != nullptr;
+    return has_bound_name(function, relation) &&
+           (find_by_name(function.parameters, column) != nullptr || has_unqualified_name(function, column) ||
+            depends_on_column_set(function));
   });
   if (!functions.empty())
     throw_dependent_error(fmt::format(R"(give "{}" a column "{}")", relation.name, column), "function",
