@@ -17,8 +17,8 @@
 namespace quorate::sql {
 namespace {
 
-// In such a procedure a bare name is always a column. Otherwise `id = :id` would become true for all rows when
-// the column is renamed.
+// In such a procedure a bare name is always a column. Otherwise `id = :id` would become true for all rows
+// when the column is renamed.
 bool has_colon_parameter(const ProcedureDetails& procedure) {
   return std::ranges::any_of(procedure.statements, [](const std::string& statement) {
     const TokenCursor cursor(statement);
