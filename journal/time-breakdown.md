@@ -249,3 +249,68 @@ Two leads remain. Fewer workers shortened the followers' replay in both runs, bu
 ## Fifth run
 
 Does the default build, without switches, hold the burst for ten minutes with no busy error and right answers, and how long do the loss of the master's site and a power loss stop it? That needs the same six machines.
+
+The build was the default one of 5ffa19fb. The hosts had Zen 4 processors, and stole 0 to 4.3 of a node's 8 CPUs, changing from minute to minute. One node was replaced for that before the run.
+
+**The log kept the rate, and the goals were missed.** The run took its 600 s, which is the limit for a load of fixed rate, and all answers were right on all six nodes. Of 24 million commands, 83% were acknowledged within 1 s, and 217,000 were abandoned, all in site c.
+So I did not repeat it. The run has two parts.
+
+| | seconds 85 to 215 | seconds 305 to 600 | the limit |
+| --- | --- | --- | --- |
+| CPUs stolen from a node | 0.8 to 2.9 | 0.3 to 1.7 | |
+| entries a second, of the 43,400 that the load needs | 41,800 | 43,500 | |
+| site a, the median second: p50; p99, ms | 327; 2,770 (seconds 100 to 200) | **42; 88** | 17 |
+| site b | | 46; 108 | 17 |
+| site c | | 81; 155 | 46 |
+| busy errors: a; b; c | nearly all of a's 253,000 | 0; 0; 1,547,000 | |
+
+Over the whole run, site a had a p50 of 56 ms and a p99 of 5.4 s, and site c 106 ms and 35 s. The job age had a p99 of 1.5 s. The mastership moved three times in the first four minutes, each time from a node with much stolen time.
+
+The next table covers the second part. A commit in the near sites waits for the last of a1, b1 and b2.
+
+| | master a2 | a1 | b1 | b2 | c1 | c2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| a client's write at this node, ms: p50; p99 | 40; 130 | 42; 130 | 42; 250 | 42; 180 | 80; 1,000 | 80; 250 |
+| the master's queue, with the load of pages | 3; 130 | | | | | |
+| its execution; then the wait for a batch | 0.025; 0.5, and 0.7; 4 | | | | | |
+| from a batch's arrival to the vote | 2; 10 | 3; 30 | 6.5; 80 | 6.5; 80 | 8; 1,500 | 4; 45 |
+| of which the load of its pages | | 2; 17 | 3; 30 | 4; 40 | 4; 80 | 2; 24 |
+| a flush, which runs beside that | 0.7; 4 | 0.5; 4 | 1; 8 | 0.7; 5 | 0.7; 11 | 0.5; 4 |
+| from a batch to its commit | 30; 80 | | | | | |
+| 8 CPUs: busy; stolen; idle | 5.1; 0.6; 2.1 | 3.9; 0.3; 3.7 | 3.8; 1.7; 2.4 | 4.7; 0.3; 2.9 | 4.2; 1.4; 2.3 | 3.8; 0.4; 3.7 |
+| CPUs of execution or replay: running; waiting for one | 2.0; 1.1 | 1.4; 0.1 | 1.4; 0.3 | 1.8; 0.3 | 1.7; 0.4 | 1.3; 0.1 |
+| of the page loader | 0.6; 0.5 | 0.5; 0.1 | 0.5; 0.2 | 0.6; 0.2 | 0.6; 0.3 | 0.4; 0.1 |
+| of the front end and the network thread | 0.8; 1.2 | 0.6; 0.4 | 0.5; 0.7 | 0.7; 1.0 | 0.6; 0.9 | 0.6; 0.5 |
+| of checkpoints and the write-back | 0.4; 0.5 | 0.4; 0.3 | 0.4; 0.4 | 0.4; 0.4 | 0.4; 0.4 | 0.4; 0.3 |
+| share of the time in which execution waits for the disk | 19% | 31% | 26% | 21% | 20% | 26% |
+| MB/s to peers | 26 | 3 | 12 | 3 | 11 | 5 |
+| disk: share of the time with a request; mean read, ms | 73%; 0.5 | 65%; 0.6 | 74%; 0.9 | 70%; 0.7 | 76%; 1.3 | 66%; 0.6 |
+
+Each disk did 20,000 reads and 10,000 writes a second, or 165 and 135 MB/s. The write-back ran at full pace from about the fourth minute, since the free space kept the journal under 9 GiB.
+
+- **The typical write takes 2.5 times the limit, and the slowest 1% five times.** Half of the followers vote after 6.5 ms, and the last after 8. For the slowest 1% of the batches, that is 80 and 1,500 ms.
+- **The machines mostly wait:** for the host to run them, and for the disk. No node is over 65% busy, and no link over 25%.
+- **The last ones were last because of their hosts.** All do the same work. b1 and c1 had the most stolen time, and c1's disk took 44 ms a read for some seconds. It then fell behind and began a snapshot, and its checkpoint was up to 1.9 million entries old.
+- **One slow node starves its site.** It refuses its clients, who move to its neighbor. In the next run that neighbor, c1, was current. Yet it kept a window of 400 to 1,400 writes, refused 80,000 attempts a second, and committed 6,000 to 10,000 of its site's 13,300.
+  The other sites had their full rate meanwhile. My guess is that nodes which only pause keep a longer queue on the master than a refusing node accepts. It is not confirmed.
+
+### Faults of the fifth run
+
+A second run of 190 s on the same machines had right answers. c2 lost 3 to 5 CPUs throughout, and a1 about 3 from the first fault on. Clients abandoned 950,000 of 7.6 million commands, three quarters of them in site c. A monitor read three nodes' applied index every 20 ms.
+
+| fault at 40,000 a second | result | target |
+| --- | --- | --- |
+| the master's site is cut off | No commit for **2.8 s.** The election took 0.55 s, and the rest was c2, which was about 200,000 entries behind. The four remaining nodes then committed 25,000 entries a second, so the backlog grew. | 1 s; no backlog after 10 s |
+| the site returns | It replays 95,000 to 103,000 entries a second. | |
+| all nodes lose power, and start again at once | Writes resume **8.6 s** after the start. Five nodes replayed 230,000 to 460,000 entries in 4.8 to 7.9 s. c2 took 11.5 s, and was not needed. | 15 s; the goal is 5 |
+
+That power loss killed the processes without closing their connections, but dropped no unflushed write.
+
+### What stands in the way
+
+Stolen time sets the latency and the busy errors on these machines: one stolen CPU doubles a follower's replay, and costs the master 18% of its rate. The best seconds, in the fourth run, had a p50 of 23 ms and a p99 of 36 in the master's site.
+No run has had six machines without other tenants. Beyond that:
+
+- A voter that is too slow still delays writes after the loss of a site. Only votes without execution would end that, and they would change what a commit promises.
+- The shares of the sites under overload, above.
+- The master's workers wait for a CPU half as long as they run. Three or four reserved CPUs leave the rest crowded.
