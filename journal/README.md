@@ -169,6 +169,6 @@ Each file here records one design decision: the problem, the options that were t
 - [sql-fuzzer](sql-fuzzer.md): statements that break an index or a foreign key.
 - [thread-sanitizer](thread-sanitizer.md): the runs under the sanitizers.
 - [audit](audit.md): the first audits of the promises.
-- [promises-check](promises-check.md): the fifth check of the promises.
+- [promises-check](promises-check.md): the fifth and sixth checks of the promises.
 - [review](review.md): reviews of the code.
 - [last-copy-review](last-copy-review.md): a review of every path that deletes stored data.

@@ -3,7 +3,7 @@
 By a reader who wrote none of the server and none of the checker. **No run gave a wrong answer.** A [second check](#second-check) found one fault by reading, and missed one limit of progress.
 A [third check](#third-check), of 72 minutes on 75e3ebf, found one wrong exit status, and handovers from slow disks that take longer than documented.
 A [fourth check](#fourth-check), of 72 minutes on 480be3d, confirmed the fix of the first, and found the causes of the second, which are open.
-A [fifth check](promises-check.md) covers the changes from 279b3df to a19e152.
+A [fifth check](promises-check.md#the-fifth-check) covers the changes from 279b3df to a19e152.
 
 ## The promises, and what checked each
 
