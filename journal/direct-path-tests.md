@@ -53,3 +53,7 @@ The lesson of the first two: copy an opcode's meaning exactly, even where anothe
 ## All suites on both paths
 
 At 7f4f34cf, the 2,351 end-to-end tests and the 51 unit test programs passed with `QUORATE_COMPARE_PATHS=1`, and no comparison aborted a process.
+
+## All suites on both paths
+
+At 7f4f34cf, all 51 unit test programs and 2,351 end-to-end tests passed with `QUORATE_COMPARE_PATHS=1` and four times the timeouts. No node aborted on a difference. The tests of known bugs and the one exclusive test did not run.

@@ -54,7 +54,7 @@ The nodes' logs were not kept, so the cause is not confirmed.
 
 Seed 7201598 fails with "no progress after trust-disk and force-quorum". Two histories each had half of the voters, and all six voters raised the alarm, as they must. No commit was destroyed.
 One non-voter was empty, and so had no alarm. The manual said that "all nodes" raise it, and `resume_as_operator` wipes the abandoned history only if all nodes have. So it omitted that step.
-With the condition changed to all voters, the seed passes. The manual now says "all voters". The simulator is unchanged, because a change to a failing test needs a second reader.
+With the condition changed to all voters, the seed passes. The manual now says "all voters". A second reader (a model) checked that change before it was made: the operator takes the step in more runs, and every check is as before.
 
 ### Promises without a test
 

@@ -46,8 +46,10 @@ size_t count_trusted_recoveries(const Cluster& cluster) {
 // Does what the manual prescribes for a cluster without a quorum, mildest step first. Returns whether
 // the cluster then commits.
 bool resume_as_operator(Cluster& cluster) {
-  if (std::ranges::all_of(cluster.get_all_nodes(),
-                          [](const Node* node) { return node->get_core().get_alarm().has_value(); })) {
+  // An empty non-voter has neither history, and so no alarm.
+  if (std::ranges::all_of(cluster.get_all_nodes(), [](const Node* node) {
+        return !node->get_config().is_voter || node->get_core().get_alarm().has_value();
+      })) {
     const std::vector<Node*> abandoned_nodes =
         list_diverged_nodes(cluster, cluster.environment.history_checker.get_latest_commit());
     for (Node* node : cluster.get_all_nodes()) node->kill_process();
