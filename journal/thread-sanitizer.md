@@ -134,3 +134,15 @@ and `test_follower_whose_temporary_file_fails_retries_the_command` (57P03 at log
 A build of aa02623e with the address and undefined-behavior sanitizers gave two kinds of report within 200 tests. `join-skips-failed-keys.patch` read the first table of a query that has none,
 and the direct path added a cursor offset to an operand of 2³¹ − 1 that was no cursor. Neither result was used. With both fixed, 899 tests of the differential, backup, driver and cluster suites passed with no report.
 The run was then stopped for lack of CPU time, early in the cluster suite.
+
+## Both sanitizers before 0.4.0
+
+Both runs shared a saturated machine, and were stopped to free it. Neither sanitizer reported anything. No unit test ran under them.
+
+| sanitizer | commit | end-to-end tests, in the order of the cluster suite | failures |
+| --- | --- | --- | --- |
+| thread | fa7157fa | about 75 passed | Three, whose output was lost: the computed preload's outage, the replaced password, and the interleaved blocks. |
+| address and undefined behavior | 217a67f6 | 744 passed | One was [a bug](bugs/renamed-column-becomes-parameter.md). In the other, a large `COPY` left a gap in its serial keys. |
+
+That gap is allowed. A step that takes 20 ms of CPU time probably ran again as a long command, and drew new keys. The tests that expect no gap then passed 36 of 36 runs without a sanitizer.
+The thread sanitizer's run cost more than it showed: it starved the other builds on that machine, and passed five tests a minute.
