@@ -140,7 +140,7 @@ Each file here records one design decision: the problem, the options that were t
 - [burst-tuning](burst-tuning.md): from 20,000 to 40,000 commands a second.
 - [sustained-load](sustained-load.md): why a burst fell behind after a minute.
 - [burst-tail](burst-tail.md): the tail of the 60 s burst's latency.
-- [default-build-runs](default-build-runs.md): runs of the default build, and why `schema-changes` did not finish.
+- [default-build-runs](default-build-runs.md): the release's runs against e1da65a and PostgreSQL, and those of earlier builds.
 - [write-path-time](write-path-time.md): where a write's time goes.
 - [peak](peak.md): what limits the peak rate of six nodes.
 - [executor-speed](executor-speed.md): the executor's time for a command.

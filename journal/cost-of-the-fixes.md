@@ -1,7 +1,7 @@
 # What did the fixes since 2843095 cost the burst?
 
 About 6% more CPU time. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on 521a80c, alternating with 2843095,
-on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has the figures.
+on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has today's figures.
 
 - The master took 80 to 82 µs a command against 74 to 78, and a follower 63 to 67 against 59 to 64.
 - The p99 in site a was 32, 26 and 28 ms against 213, 21 and 22.

@@ -41,7 +41,7 @@ The second run checked the export and every receipt, but was stopped before its 
 
 ## What remains
 
-- The column and the unique index add 17 to 27 ms to the p99 even [without a disk](../docs/performance.md#schema-changes-under-load). The cause was not examined. The column's phase has only one second, in which every worker compiles its statements again.
+- The column and the unique index add 17 to 27 ms to the p99 even [without a disk](default-build-runs.md#schema-changes-on-one-disk), and [more at 40,000 a second](../docs/performance.md#schema-changes-under-load). The cause was not examined. The column's phase has only one second, in which every worker compiles its statements again.
 - **The goal is missed on one shared disk.** By these counts, 40,000 a second with both indexes needs about 50,000 operations a second for each node. It has not run with a disk for each node.
 - A larger journal on small nodes would let more pages be superseded before their write-back. Its limit comes from the memory of its index, which the writes of a small table would not use up. Untried.
 - Scans do not yield to commands that wait for the disk, and read up to 40,000 pages a second.
