@@ -31,6 +31,8 @@ A row of the large table has about 1 KB. Runs with 100,000 rows had a `memory_li
 | `tools/history` | 10920f4a | 9142 | 3,000 | `damage-site`, `damage-node`, `wipe-node`, `damage-node`; 100,000 rows | 20,079 commands, 1,551 cold writes, 5 indexes, 2 conversions, 15 loads | passed |
 | `tools/history` | 10920f4a | 9103 | 3,000 | random, 90 s, with damage and wipes; 100,000 rows | 19,101 commands, 2,418 cold writes, 6 indexes, 3 conversions, 23 loads | passed |
 
+After the last fixes, the default build of 6f4a43f6 passed the second checker's seed 90417 at 20,000 a second, on the disk of an idle machine: 148,968 operations, 51 faults, and a longest write gap of 6.4 s.
+
 Seed 9100 was started twice before, and stopped without a verdict. The second time showed why: the new client spent its time decoding 100,000 final rows in Python, while the nodes were idle. It now reads them as one value.
 
 **Recovery is slow at 40,000 a second on this machine.** Writes went on, but a node that had fallen behind needed about a minute to serve again:
