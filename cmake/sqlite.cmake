@@ -26,6 +26,8 @@ target_compile_definitions(sqlite3
     SQLITE_MAX_COLUMN=2001
     # Skipping to the next distinct key loses rows under FILTER, and under NULLS FIRST or LAST.
     SQLITE_DISABLE_SKIPAHEAD_DISTINCT
+    # INSERT ... SELECT * would copy raw records, which may lack an added column or violate a NOT VALID check.
+    SQLITE_OMIT_XFER_OPT
     # The resolver limits depth. Translation adds levels, and SQLite counts nested subqueries quadratically.
     SQLITE_MAX_EXPR_DEPTH=200000 SQLITE_MAX_PARSER_DEPTH=50000
     # A connection has one thread at a time. Memory statistics would serialize all allocations on one mutex.
