@@ -172,6 +172,11 @@ void register_sql_functions(TransactionContext& context) {
   register_copy_function(context);
   register_catalog_access(context);
   register_duplicate_function(context);
+  add_function("quorate_internal_count_violation", 4, [&](std::span<Value> arguments) {
+    const auto change = static_cast<int32_t>(std::get<int64_t>(arguments[0]));
+    return int64_t{
+        context.counted_violations.try_count_row(change, get_text(arguments[1]), arguments.subspan(2))};
+  });
   add_function("quorate_fail_null", 2, raise_null_violation);
   add_function("fail", 1, raise_exception);
   add_function("last_insert_rowid", 0, [&](auto) { return get_last_insert_rowid(context); });
@@ -182,7 +187,6 @@ void reset_function_state(TransactionContext& context) {
   sqlite3_set_last_insert_rowid(context.connection.get_handle(), kNoInsertedRowid);
   context.has_change_count = false;
   context.has_drawn_serial_key = false;
-  context.constraint_timing = {};
 }
 
 }  // namespace quorate::sql

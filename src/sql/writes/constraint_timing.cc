@@ -1,5 +1,7 @@
 #include "sql/writes/constraint_timing.h"
 
+#include <fmt/ranges.h>
+
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "sql/schema/definition_support.h"
@@ -22,6 +24,12 @@ std::vector<KeyReference> list_deferrable_keys(TransactionContext& context, bool
     }
   }
   return keys;
+}
+
+// Whether the transaction may have violated `key`, and not yet repaired that.
+bool may_be_violated(TransactionContext& context, const std::string& table, const StoredConstraint& key) {
+  const std::string key_name = fmt::format("{}.{}", table, fmt::join(key.columns, ", " + table + "."));
+  return context.connection.has_run_ddl() || context.counted_violations.has_rows_of_key(key_name);
 }
 
 }  // namespace
@@ -71,8 +79,9 @@ void check_immediate_keys(TransactionContext& context) {
     return;
   for (const auto& [table, key] : list_deferrable_keys(context, /*is_deferred=*/true)) {
     const auto named = timing.is_immediate_by_name.find(to_lower(key.name));
-    if (named != timing.is_immediate_by_name.end() ? named->second : timing.is_immediate_by_default)
-      validate_constraint(context, table, key);
+    const bool is_immediate =
+        named != timing.is_immediate_by_name.end() ? named->second : timing.is_immediate_by_default;
+    if (is_immediate && may_be_violated(context, table, key)) validate_constraint(context, table, key);
   }
 }
 

@@ -53,7 +53,7 @@ void check_reported_keys(TransactionContext& context, bool includes_deferred) {
   std::erase_if(context.reported_keys, [&](const auto& report) {
     const auto& [index, rows] = report;
     const StoredConstraint* key = find_key(context, index);
-    if (key == nullptr) return true;
+    if (key == nullptr) return false;  // ROLLBACK TO can bring the index back.
     if (!includes_deferred && is_deferred(context.constraint_timing, *key)) return false;
     const std::string& table = context.schema.get_table_keys(index).table.name;
     std::vector<std::string> conditions;

@@ -44,11 +44,7 @@ class WritePlanner {
     plan_.tracking.guards_replace = may_replace && has_nested_writes();
     is_append_only_ = clauses_.verb == WriteVerb::kInsert && !may_replace &&
                       std::ranges::none_of(clauses_.upserts, &UpsertClause::has_update);
-    for (const std::string& table : written_tables_) {
-      const auto may_change = [&](const ForeignKey& key) { return may_replace || may_repair_violation(key); };
-      std::ranges::move(check_zone_dependent_keys(schema_, table, may_change),
-                        std::back_inserter(plan_.orphan_queries));
-    }
+    for (const std::string& table : written_tables_) check_zone_dependent_keys(schema_, table);
     if (traits_.is_view) return plan_;  // Only its triggers write, and they keep SQLite's meaning.
     if (clauses_.verb == WriteVerb::kInsert) plan_insert();
     if (clauses_.verb == WriteVerb::kUpdate) plan_update();
@@ -191,46 +187,6 @@ class WritePlanner {
   bool reads_written_table(std::string_view text) {
     return std::ranges::any_of(list_read_relations(text),
                                [&](const std::string& name) { return written_tables_.contains(name); });
-  }
-
-  // Whether the statement may remove a child value of `key`, or add a parent value.
-  bool may_repair_violation(const ForeignKey& key) const {
-    if (clauses_.verb == WriteVerb::kDelete &&
-        std::ranges::all_of(written_tables_,
-                            [&](const std::string& table) { return has_only_cascades(table); })) {
-      return false;  // It has no violation to repair.
-    }
-    if (is_append_only_ && !written_tables_.contains(to_lower(key.parent))) return has_changing_trigger();
-    if (has_nested_writes()) return true;
-    if (clauses_.verb == WriteVerb::kDelete) return !equals_ignoring_case(key.parent, target_);
-    if (is_append_only_) return !traits_.foreign_keys.empty();
-    return clauses_.verb != WriteVerb::kUpdate || names_column(clauses_.assignments, key) ||
-           names_column(clauses_.assignments, {.columns = key.parent_columns}) ||
-           std::ranges::any_of(schema_.find_table(target_)->columns, &TableColumn::is_generated);
-  }
-
-  // Whether the body of a written table's trigger has an UPDATE or a DELETE.
-  bool has_changing_trigger() const {
-    return std::ranges::any_of(schema_.list_objects(), [&](const SchemaObject& object) {
-      bool is_in_body = false;
-      return object.type == "trigger" && written_tables_.contains(to_lower(object.table_name)) &&
-             has_token(object.sql, [&](const Token& token, const Token&) {
-               is_in_body |= token.is("BEGIN");
-               return is_in_body && token.is_any({"UPDATE", "DELETE"});
-             });
-    });
-  }
-
-  // Whether a deletion from `table` fires no trigger, and every key to it has ON DELETE CASCADE.
-  bool has_only_cascades(const std::string& table) const {
-    const TableTraits& traits = schema_.get_traits(table);
-    const auto cascades = [&](const ForeignKey& key) {
-      return key.cascades_delete || !equals_ignoring_case(key.parent, table);
-    };
-    return !traits.has_trigger && !traits.has_self_reference &&
-           std::ranges::all_of(schema_.list_referring_tables(table), [&](const std::string& child) {
-             return std::ranges::all_of(schema_.get_traits(child).foreign_keys, cascades);
-           });
   }
 
   bool has_nested_writes() const {

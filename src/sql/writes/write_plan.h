@@ -11,7 +11,6 @@ struct WritePlan {
   std::string text;  // The statement to run instead, or empty.
   // Unless empty, it runs before the statement, and supplies the result rows and the row count.
   std::string result_query;
-  std::vector<std::string> orphan_queries;  // See check_zone_dependent_keys.
   TrackingOptions tracking;
 };
 

@@ -28,36 +28,21 @@ bool needs_utc(SchemaCache& schema, const std::string& table, const ForeignKey& 
           (key.cascades_update || schema.get_traits(table).has_deferred_key));
 }
 
-std::vector<std::string> check_zone_dependent_keys(SchemaCache& schema, const std::string& table,
-                                                   const std::function<bool(const ForeignKey&)>& may_change) {
-  std::vector<std::string> queries;
+void check_zone_dependent_keys(SchemaCache& schema, const std::string& table) {
   std::vector<std::string> children = schema.list_referring_tables(table);
   children.push_back(table);
   for (const std::string& child : children) {
     for (const ForeignKey& key : schema.get_traits(child).foreign_keys) {
       if (child != table && !equals_ignoring_case(key.parent, table)) continue;
-      if (needs_utc(schema, child, key)) {
-        if (get_session_time_zone().is_utc()) continue;
-        throw SqlException(Error{
-            .sqlstate = sqlstate::kFeatureNotSupported,
-            .message = fmt::format(
-                R"(the foreign key from "{}" to "{}" joins TIMESTAMP and TIMESTAMPTZ, which is supported only in UTC)",
-                child, key.parent),
-            .hint = "Give both columns one type, or SET TIME ZONE 'UTC'."});
-      }
-      if (joins_types(schema, child, key, Type::kTimestamp, Type::kTimestampTz) && may_change(key))
-        queries.push_back(
-            format_orphan_query(schema, child, [&](const ForeignKey& other) { return &other == &key; }));
+      if (!needs_utc(schema, child, key) || get_session_time_zone().is_utc()) continue;
+      throw SqlException(Error{
+          .sqlstate = sqlstate::kFeatureNotSupported,
+          .message = fmt::format(
+              R"(the foreign key from "{}" to "{}" joins TIMESTAMP and TIMESTAMPTZ, which is supported only in UTC)",
+              child, key.parent),
+          .hint = "Give both columns one type, or SET TIME ZONE 'UTC'."});
     }
   }
-  return queries;
-}
-
-void throw_key_of_other_zone() {
-  throw SqlException(Error{
-      .sqlstate = sqlstate::kFeatureNotSupported,
-      .message = "a foreign key from TIMESTAMP to TIMESTAMPTZ has rows that lack a parent in this time zone",
-      .hint = "Use the time zone in which they were written, delete them, or give both columns one type."});
 }
 
 }  // namespace quorate::sql

@@ -10,14 +10,6 @@ namespace quorate::sql {
 bool needs_utc(SchemaCache& schema, const std::string& table, const ForeignKey& key);
 
 // Call for each `table` that a statement writes. Throws 0A000 if a key from or to it needs another time zone.
-//
-// A row that was written in another zone may lack its parent in the session's. SQLite would count its change
-// as the repair of one of the statement's violations. So this returns the queries for such rows, for each key
-// that `may_change`.
-std::vector<std::string> check_zone_dependent_keys(SchemaCache& schema, const std::string& table,
-                                                   const std::function<bool(const ForeignKey&)>& may_change);
-
-// For a row that one of those queries has found.
-[[noreturn]] void throw_key_of_other_zone();
+void check_zone_dependent_keys(SchemaCache& schema, const std::string& table);
 
 }  // namespace quorate::sql
