@@ -15,10 +15,9 @@
 #include "backup/verify.h"
 #include "base/thread.h"
 #include "cli/commands.h"
+#include "cli/emulated_network.h"
 #include "dialect/syntax/statement.h"
 #include "dialect/types/datetime.h"
-#include "tools/dev/cluster_files.h"
-#include "tools/emulator/network_namespace.h"
 
 namespace quorate::cli {
 namespace {
@@ -62,11 +61,7 @@ void reject_empty_values(const CLI::App& command) {
 
 // Also joins the emulated network of a cluster of `quorate dev`, so no thread may have been started.
 ClusterConfig load_running_cluster(const fs::path& config_path) {
-  if (const fs::path link = dev::get_namespace_link_path(config_path); fs::is_symlink(link)) {
-    if (!fs::exists(link))
-      throw ConfigError(fmt::format("the `quorate dev` of {} is not running", config_path.string()));
-    emulator::enter_network_namespace(link);
-  }
+  join_emulated_network(config_path);
   return load_backup_config(config_path);
 }
 

@@ -6,6 +6,7 @@
 
 #include "backup/cluster_client.h"
 #include "cli/commands.h"
+#include "cli/emulated_network.h"
 #include "consensus/log_shape.h"
 #include "consensus/quorum.h"
 
@@ -252,7 +253,10 @@ CLI::App& add_quorum_command(CLI::App& app, const char* name, const char* descri
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--timeout-seconds", options->timeout_seconds, "How long to wait for the outcome")
       ->capture_default_str();
-  command.callback([options, run_command] { run_command(*options); });
+  command.callback([options, run_command] {
+    join_emulated_network(options->config_path);
+    run_command(*options);
+  });
   return command;
 }
 
