@@ -581,6 +581,19 @@ def test_holders_get_errors_after_a_failover_and_a_waiter_gets_the_lock(three_si
         assert writer.execute("SELECT id FROM t FOR UPDATE NOWAIT").fetchall() == [(1,)]
 
 
+def test_batch_that_loses_its_locks_in_a_failover_starts_again(three_sites, pool):
+    holder_node, node = three_sites.get_node("c1"), three_sites.get_node("b1")
+    with holder_node.connect() as holder, node.connect() as client:
+        holder.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+        batch = pool.submit(client.execute, """SELECT * FROM t FOR UPDATE; SELECT pg_advisory_xact_lock(1);
+                                               UPDATE t SET id = id + 1""")
+        wait_for_waiters(three_sites, 1)
+        three_sites.control("kill a1")
+        batch.result()
+        holder.execute("ROLLBACK")
+    assert node.query("SELECT id FROM t") == [(2,)]
+
+
 def test_writes_that_wait_for_a_lock_commit_once_after_a_failover(three_sites, pool):
     def hold_row(client):
         """Takes the lock again and again, since one holder stops a write only for a second."""

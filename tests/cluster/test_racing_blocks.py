@@ -116,11 +116,13 @@ def test_trial_execution_consumes_no_key(connection, tags):
             assert connection.execute(query, [str(number)]).fetchone() == (number,)
 
 
-def test_trial_execution_takes_no_advisory_lock(connection, unique_name):
+def test_trial_execution_counts_no_advisory_lock(connection, unique_name):
     connection.execute(f"""CREATE TABLE {unique_name} (name TEXT UNIQUE,
                                                        is_locked BOOLEAN DEFAULT pg_try_advisory_lock(9))""")
-    with expect_sqlstate("0A000"), connection.transaction():
+    with connection.transaction():
         connection.execute(f"INSERT INTO {unique_name} (name) VALUES ('a')")
+    unlock_twice = "SELECT pg_advisory_unlock(9), pg_advisory_unlock(9)"
+    assert connection.execute(unlock_twice).fetchone() == (True, False)
     assert count_locks(connection) == 0
 
 

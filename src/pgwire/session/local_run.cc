@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/user.h"
 #include "pgwire/session/portal.h"
+#include "sql/locks/lock_functions.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -15,7 +16,7 @@ std::optional<Error> find_query_error(node::LocalTransaction& transaction, const
   try {
     transaction.read(user, query);
   } catch (const SqlException& exception) {
-    if (is_retry_error(exception.get_error())) throw;
+    if (is_retry_error(exception.get_error()) || sql::is_missing_probe(exception.get_error())) throw;
     // A query may write through a view.
     if (exception.get_error().sqlstate != sqlstate::kReadOnlySqlTransaction) return exception.get_error();
   }
@@ -79,6 +80,11 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
     }
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
+    if (sql::is_missing_probe(*result.command.error) && !run.is_replay && !run.is_unrepeatable) {
+      run.locking = {{.index = executed_count, .is_explicit = true}};
+      result.locking_run = std::make_unique<LocalRun>(std::move(run));
+      return result;
+    }
     if (run.can_escalate && needs_escalation(run.statements, result.command))
       return {.escalated_statements = std::move(run.statements)};
     if (executed_count < run.statements.size() && run.statements[executed_count].expectation)

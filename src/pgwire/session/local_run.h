@@ -55,6 +55,9 @@ struct LocalRunResult {
   Duration execution_time{};
   // With LocalRun::can_escalate: all statements if needs_escalation holds. The rest is then void.
   std::vector<sql::Statement> escalated_statements;
+  // If a statement has failed because it asked for a lock without a probe: the run, whose `locking` then
+  // names that statement.
+  std::unique_ptr<LocalRun> locking_run;
 };
 
 // Whether the error concerns a whole command, and invites the client to send it again.

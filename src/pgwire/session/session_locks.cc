@@ -152,6 +152,7 @@ std::optional<std::vector<Lock>> SessionLocks::apply_calls(const sql::LockProbe&
   }
   std::vector<Lock> unlocked;
   for (const sql::LockProbe::Call& call : probe.get_calls()) {
+    if (call.action != Action::kLockForTransaction) ++session_call_count_;
     if (call.action == Action::kUnlockAll) {
       for (auto& [lock, hold] : *held_) {
         if (std::exchange(hold.session_count, 0) != 0) unlocked.push_back(lock);

@@ -18,6 +18,8 @@ class SessionLocks {
   bool has_locks() const { return lease_ != nullptr || has_lost_transaction_locks_; }
   bool has_explicit_transaction_locks() const;
   bool has_session_locks() const;
+  // Rises with each call that changes the count of a session's lock.
+  uint64_t get_session_call_count() const { return session_call_count_; }
   bool is_acquiring() const { return acquisition_ != nullptr; }
   // At least the index of the last write by the earlier holders of any lock that the connection has got.
   Index get_release_index() const { return release_index_; }
@@ -78,6 +80,7 @@ class SessionLocks {
   OutcomeSlot acquisition_;
   Index release_index_;
   size_t pending_release_count_ = 0;
+  uint64_t session_call_count_ = 0;
   bool has_written_ = false;  // Under the present lease.
   bool has_lost_transaction_locks_ = false;
 };

@@ -503,9 +503,11 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     }
     const bool only_acquires_locks = run.only_acquires_locks;
     if (run.locking.empty()) {
+      const LocalRunResult earlier;
       result = co_await run_attempt(std::move(run), request);
-      if (take_key_draws() && !result.command.error) {
-        const LocalRunResult earlier;
+      if (result.locking_run) {
+        result = co_await repeat_with_locks(std::move(result), std::move(request), earlier);
+      } else if (take_key_draws() && !result.command.error) {
         result = co_await order_keys(std::move(result), std::move(request), earlier);
       }
     } else {
@@ -641,6 +643,22 @@ node::WriteRequest Transaction::take_write_request() {
       .lock_timeout_ms = static_cast<uint32_t>(std::min<int64_t>(settings.lock_timeout.count(), UINT32_MAX))};
 }
 
+Task<node::WriteOutcome> Transaction::write_command() {
+  co_await context_.pipeline.wait_for_reads();
+  if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
+  std::vector<sql::Lock> rewritten_rows = list_rewritten_rows();
+  const std::optional<uint64_t> statement_hash =
+      rewritten_rows.empty() ? state_.contended_hash : std::optional(hash_first_query(state_.executed));
+  node::WriteRequest request = take_write_request();
+  request.lock_fence = context_.locks.make_commit_fence();
+  Task<node::WriteOutcome> writing = state_.has_ddl ? execute_write_with_changes(std::move(request))
+                                                    : context_.client.execute_write(std::move(request));
+  node::WriteOutcome written = co_await std::move(writing);
+  record_contention(statement_hash, std::move(rewritten_rows), written.result.error);
+  state_.is_lock_fence_applied = written.commit_index != Index();
+  co_return written;
+}
+
 Task<> Transaction::commit_and_wait() {
   state_.is_commit_requested = true;
   was_block_interactive_ = is_interactive();
@@ -660,21 +678,10 @@ Task<> Transaction::commit_and_wait() {
     // On the master, a statement that needs a stepped change would fail, and so release the locks.
     if (state_.has_ddl && (has_deferred_locks() || context_.locks.get_transaction_lock_count() != 0))
       co_await run_deferred_statements();
-    if (state_.has_write && has_deferred_locks()) co_await acquire_locks_for_command();
     if (state_.has_write) {
-      co_await context_.pipeline.wait_for_reads();
-      if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
-      std::vector<sql::Lock> rewritten_rows = list_rewritten_rows();
-      const std::optional<uint64_t> statement_hash =
-          rewritten_rows.empty() ? state_.contended_hash : std::optional(hash_first_query(state_.executed));
-      node::WriteRequest request = take_write_request();
-      request.lock_fence = context_.locks.make_commit_fence();
-      const size_t statement_count = request.command.statements.size();
-      Task<node::WriteOutcome> writing = state_.has_ddl ? execute_write_with_changes(std::move(request))
-                                                        : context_.client.execute_write(std::move(request));
+      const size_t statement_count = state_.executed.size() + state_.deferred.size();
+      Task<node::WriteOutcome> writing = has_deferred_locks() ? write_locking_command() : write_command();
       node::WriteOutcome written = co_await std::move(writing);
-      record_contention(statement_hash, std::move(rewritten_rows), written.result.error);
-      state_.is_lock_fence_applied = written.commit_index != Index();
       has_all_results = written.result.statements.size() == statement_count;
       co_await context_.pipeline.wait_until_empty();
       if (state_.has_ddl)

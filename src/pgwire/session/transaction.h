@@ -180,6 +180,7 @@ class Transaction {
   void skip_begin_after_failure(const Outcome& outcome);
   bool is_single_request() const;
   Task<> flush_single_request();
+  Task<node::WriteOutcome> write_command();
   Task<> commit_and_wait();
   Task<> wait_and_submit();
   void submit_to_pipeline();
@@ -234,7 +235,11 @@ class Transaction {
   Task<LocalRunResult> repeat_statement(const LocalRun& run, const LockingStatement& locking,
                                         node::SnapshotRequest request, const LocalRunResult& previous,
                                         const LocalRunResult& earlier);
-  Task<> acquire_locks_for_command();
+  Task<> restore_local_transaction(node::SnapshotRequest request, const LocalRunResult& earlier);
+  Task<LocalRunResult> repeat_with_locks(LocalRunResult failed, node::SnapshotRequest request,
+                                         const LocalRunResult& earlier);
+  Task<std::optional<Error>> acquire_locks_for_command();
+  Task<node::WriteOutcome> write_locking_command();
   Task<> confirm_transaction_locks();
 
   SessionContext& context_;

@@ -17,6 +17,8 @@ using sql::StatementKind;
 constexpr size_t kExtraCandidateCount = 32;
 constexpr size_t kMaxCandidateDoublingCount = 9;
 constexpr size_t kMaxTrialBytes = 64 * kKiB;
+// How often a command may lose its locks, or need others on the master, before its client gets 40001.
+constexpr int kMaxCommandAttemptCount = 64;
 
 // `word` is in lower case.
 bool contains_word(std::string_view text, std::string_view word) {
@@ -38,6 +40,10 @@ sql::Lock make_statement_lock(const sql::Statement& statement) {
 bool ends_lock_run(const Error& error) {
   return is_retry_error(error) || error.sqlstate == sql::kLockNotAvailable ||
          error.sqlstate == sqlstate::kProgramLimitExceeded;
+}
+
+bool is_conflict(const std::optional<Error>& error) {
+  return error && error->sqlstate == sqlstate::kSerializationFailure;
 }
 
 [[noreturn]] void throw_lock_outside_block() {
@@ -254,7 +260,7 @@ void Transaction::record_contention(std::optional<uint64_t> statement_hash, std:
   ContendedRows& contended = *context_.resources.contended_rows;
   if (!error && state_.contended_hash) {
     contended.record_commit(*state_.contended_hash, rows, Clock::now());
-  } else if (error && error->sqlstate == sqlstate::kSerializationFailure && !rows.empty()) {
+  } else if (is_conflict(error) && !rows.empty()) {
     contended.record_conflict(*statement_hash, std::move(rows), Clock::now());
   }
 }
@@ -296,7 +302,7 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
       } else if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows &&
                  !entry->is_explicit && !entry->is_contended) {
         const std::shared_ptr<sql::LockProbe> probe = single.lock_probe =
-            context_.locks.make_probe({.locks_changed_rows = true});
+            context_.locks.make_probe({.locks_changed_rows = true, .takes_explicit_locks = false});
         part = co_await run_attempt(std::move(single), request);
         list_updated_rows(*probe);
       } else if (entry != nullptr && !entry->reads_activity) {
@@ -305,8 +311,11 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
         if (std::ranges::binary_search(run.cursor_indexes, index)) single.cursor_indexes = {0};
         part = co_await run_attempt(std::move(single), request);
       }
-      if (take_key_draws() && !part.command.error)
+      if (part.locking_run) {
+        part = co_await repeat_with_locks(std::move(part), request, total);
+      } else if (take_key_draws() && !part.command.error) {
         part = co_await order_keys(std::move(part), request, total);
+      }
       total.commit_index = part.commit_index;
       total.sequence_updates = std::move(part.sequence_updates);
       total.has_attempted_write = part.has_attempted_write;
@@ -322,6 +331,26 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
     }
   }
   co_return total;
+}
+
+// `failed` has a locking_run. `earlier` holds the statements of the same round trip that precede it.
+Task<LocalRunResult> Transaction::repeat_with_locks(LocalRunResult failed, node::SnapshotRequest request,
+                                                    const LocalRunResult& earlier) {
+  LocalRun run = std::move(*failed.locking_run);
+  take_key_draws();
+  request.is_linearizable = false;  // The failed attempt has had the read index.
+  // A read leaves no trace.
+  if (run.locking.front().index >= run.read_count) co_await restore_local_transaction(request, earlier);
+  run.locking.front().timeout = context_.settings.get_values().lock_timeout;
+  run.lock_probe = nullptr;
+  if (run.statements.size() > 1) {
+    LocalRunResult result = co_await run_with_locks(std::move(run), std::move(request));
+    std::ranges::move(failed.cursor_errors, std::back_inserter(result.cursor_errors));
+    co_return result;
+  }
+  run.cursor_indexes.clear();  // Such a query runs twice, and would count each of its calls twice.
+  LockingStatement locking = std::move(std::exchange(run.locking, {}).front());
+  co_return co_await run_locking_statement(std::move(run), std::move(locking), std::move(request), earlier);
 }
 
 // `earlier` holds the statements of the same round trip that precede the one of `run`. With `first_result`,
@@ -434,6 +463,21 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   co_return result;
 }
 
+// Replays the block's statements, and then those of `earlier`, on a snapshot that satisfies `request`.
+Task<> Transaction::restore_local_transaction(node::SnapshotRequest request, const LocalRunResult& earlier) {
+  if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() || state_.sequence_update_count != 0) {
+    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                             .message = "could not serialize access: the lock needs a newer snapshot",
+                             .hint = "Retry the transaction, and take its locks first."});
+  }
+  LocalRun replay = make_restart_run();
+  if (!state_.executed.empty()) replay.statements = state_.executed;
+  replay.statements.insert(replay.statements.end(), earlier.executed_statements.begin(),
+                           earlier.executed_statements.end());
+  replay.is_replay = true;
+  co_await replace_snapshot(std::move(replay), std::move(request));
+}
+
 // Undoes the attempt that gave `previous`, and runs it again on a snapshot that satisfies `request`.
 Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const LockingStatement& locking,
                                                    node::SnapshotRequest request,
@@ -441,20 +485,8 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
                                                    const LocalRunResult& earlier) {
   const bool has_left_no_trace =
       locking.is_read && !previous.command.error && !previous.has_run_attempted_write;
-  if (!state_.local || !has_left_no_trace || request.min_commit_index > state_.snapshot_index) {
-    if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() ||
-        state_.sequence_update_count != 0) {
-      throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
-                               .message = "could not serialize access: the lock needs a newer snapshot",
-                               .hint = "Retry the transaction, and take its locks first."});
-    }
-    LocalRun replay = make_restart_run();
-    if (!state_.executed.empty()) replay.statements = state_.executed;
-    replay.statements.insert(replay.statements.end(), earlier.executed_statements.begin(),
-                             earlier.executed_statements.end());
-    replay.is_replay = true;
-    co_await replace_snapshot(std::move(replay), request);
-  }
+  if (!state_.local || !has_left_no_trace || request.min_commit_index > state_.snapshot_index)
+    co_await restore_local_transaction(request, earlier);
   // With other random values or another time, it could select other rows each time.
   LocalRun repetition = run;
   repetition.undone_keys = previous.drawn_keys;
@@ -465,30 +497,58 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
   co_return result;
 }
 
-// The master runs the deferred statements and returns their results, as for any command. So they get no
-// 40001.
-Task<> Transaction::acquire_locks_for_command() {
-  skip_unused_cursor_queries();
+// Runs the deferred statements up to the last that asks for locks, and gives each the inputs of that run.
+// Returns an error that the master could not improve on.
+Task<std::optional<Error>> Transaction::acquire_locks_for_command() {
   std::vector<LockingStatement> locking = std::exchange(state_.deferred_locking, {});
   std::erase_if(locking, std::not_fn(&LockingStatement::is_explicit));
-  const auto end = state_.deferred.begin() + static_cast<ptrdiff_t>(locking.back().index) + 1;
+  const std::span statements = std::span(state_.deferred).first(locking.back().index + 1);
   LocalRun run{.user = context_.user,
-               .statements = {state_.deferred.begin(), end},
+               .statements = {statements.begin(), statements.end()},
                .request_id = context_.settings.get_values().request_id,
-               .locking = locking,
+               .locking = std::move(locking),
                .only_acquires_locks = true};
   state_.checked_request_id = run.request_id;
   state_.deferred_settings.is_linearizable |= !state_.has_used_snapshot;
   LocalRunResult result = co_await run_locally(std::move(run), Index{});
   if (result.command.error && ends_lock_run(*result.command.error)) {
+    if (is_conflict(result.command.error)) co_return std::move(result.command.error);
     state_.deferred.clear();
-    co_return co_await resolve_local_run(std::move(result));  // Throws the error.
+    co_await resolve_local_run(std::move(result));  // Throws the error.
+    co_return std::nullopt;
   }
-  for (const LockingStatement& entry : locking) {
-    sql::Statement& statement = state_.deferred[entry.index];
-    if (entry.index < result.executed_statements.size())
-      statement.expectation = std::move(result.executed_statements[entry.index].expectation);
-    sql::keep_only_lock_answers(statement);
+  for (size_t index = 0; index < statements.size(); ++index) {
+    if (index < result.executed_statements.size())
+      statements[index].expectation = std::move(result.executed_statements[index].expectation);
+    sql::keep_inputs_of_lock_run(statements[index], /*is_complete=*/index < result.command.statements.size(),
+                                 /*keeps_draws=*/result.sequence_updates.empty());
+  }
+  co_return std::nullopt;
+}
+
+// The master runs the deferred statements and returns their results, as for any command. If the client has
+// had no result of the transaction, a conflict starts it again.
+Task<node::WriteOutcome> Transaction::write_locking_command() {
+  skip_unused_cursor_queries();
+  SessionLocks& locks = context_.locks;
+  const bool is_whole = state_.executed.empty() && !state_.has_used_snapshot && state_.loads.empty();
+  const uint64_t session_call_count = locks.get_session_call_count();
+  const std::vector<sql::Statement> statements = is_whole ? state_.deferred : std::vector<sql::Statement>();
+  const std::vector<LockingStatement> locking = state_.deferred_locking;
+  for (int attempt_count = 1;; ++attempt_count) {
+    std::optional<Error> conflict = co_await acquire_locks_for_command();
+    node::WriteOutcome written;
+    if (!conflict) written = co_await write_command();
+    const bool may_repeat = is_whole && locks.get_session_call_count() == session_call_count &&
+                            attempt_count < kMaxCommandAttemptCount;
+    if (conflict && !may_repeat) co_await reject_deferred_statements(std::move(*conflict));
+    if (!may_repeat || (!conflict && !is_conflict(written.result.error))) co_return written;
+    locks.end_transaction(std::exchange(state_.is_lock_fence_applied, false));
+    state_.local.reset();
+    state_.has_used_snapshot = false;
+    state_.key_locks.clear();
+    state_.deferred = statements;
+    state_.deferred_locking = locking;
   }
 }
 

@@ -28,17 +28,48 @@ constexpr auto kAdvisoryFunctions = std::to_array<AdvisoryFunction>({
     {"pg_advisory_unlock", Action::kUnlock, LockWait::kTry},
 });
 
-// Returns what `ask` answers, or has answered on the client's node. Returns nullopt if neither is known.
-std::optional<bool> find_answer(Inputs& inputs, std::span<const Lock> locks,
+constexpr const char* kMissingProbeMessage =
+    "advisory locks are not supported in a job, nor in a procedure, function, view, trigger or default "
+    "outside "
+    "an interactive block";
+
+[[noreturn]] void throw_missing_probe() {
+  throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                           .message = kMissingProbeMessage,
+                           .hint = "Call the function in a statement of its own."});
+}
+
+[[noreturn]] void throw_missing_answer() {
+  throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                           .message = "a concurrent transaction has changed the locks that a statement needs",
+                           .hint = "The transaction might succeed if retried."});
+}
+
+// Returns null unless somebody will acquire the locks that the statement asks for.
+LockProbe* find_acquiring_probe(const Inputs& inputs) {
+  LockProbe* probe = inputs.find_lock_probe();
+  return probe != nullptr && probe->takes_explicit_locks() ? probe : nullptr;
+}
+
+// Returns what `ask` answers, or has answered on the client's node. Returns nullopt only in a replay, if that
+// node has made no such call.
+std::optional<bool> find_answer(TransactionContext& context, Action action, std::span<const Lock> locks,
                                 absl::FunctionRef<bool(LockProbe&)> ask) {
-  std::string name(1, kLockAnswerPrefix);
-  for (const Lock& lock : locks) encode_to(name, lock.key.value);
+  thread_local Hasher hasher;
+  hasher.clear();
+  hasher.add_values(action);
+  // A table that the transaction has created may have another OID in the replay.
+  for (const Lock& lock : locks) hasher.add_values(lock.key.kind, lock.key.table, lock.key.value, lock.mode);
+  const bool is_counted = action != Action::kLockForTransaction;
+  std::string name = make_lock_answer_name(hasher.take_digest(), is_counted);
+  Inputs& inputs = context.inputs;
   if (inputs.is_replaying()) {
+    if (!is_counted) return context.lock_answers.find_answer(name);
     const std::optional<int64_t> answer = inputs.take_replayed_value(name);
     return answer ? std::optional(*answer != 0) : std::nullopt;
   }
-  LockProbe* probe = inputs.find_lock_probe();
-  if (probe == nullptr) return std::nullopt;
+  LockProbe* probe = find_acquiring_probe(inputs);
+  if (probe == nullptr) throw_missing_probe();
   const bool answer = call_external([&] { return ask(*probe); });
   if (inputs.is_recording()) inputs.record_value({std::move(name), answer ? 1 : 0});
   return answer;
@@ -46,7 +77,7 @@ std::optional<bool> find_answer(Inputs& inputs, std::span<const Lock> locks,
 
 // The arguments are a LockWait, and for each table of the row its name, its OID, a LockMode and a
 // hash_row_key.
-Value lock_row(Inputs& inputs, std::span<Value> arguments) {
+Value lock_row(TransactionContext& context, std::span<Value> arguments) {
   const auto wait = static_cast<LockWait>(std::get<int64_t>(arguments[0]));
   std::vector<Lock> locks;
   for (size_t index = 1; index + 3 < arguments.size(); index += 4) {
@@ -56,11 +87,20 @@ Value lock_row(Inputs& inputs, std::span<Value> arguments) {
                      static_cast<LockMode>(std::get<int64_t>(arguments[index + 2]))});
   }
   const auto ask = [&](LockProbe& probe) { return probe.lock_row(locks, wait); };
-  // A replay also skips the rows that have appeared since, as if they were locked. So they are no conflict.
-  if (wait == LockWait::kSkip)
-    return int64_t{find_answer(inputs, locks, ask).value_or(!inputs.is_replaying())};
-  if (LockProbe* probe = inputs.find_lock_probe(); probe != nullptr && !inputs.is_replaying())
-    call_external([&] { return ask(*probe); });
+  Inputs& inputs = context.inputs;
+  LockProbe* probe = find_acquiring_probe(inputs);
+  // An atomic command overlaps with no other.
+  if (probe == nullptr && !inputs.is_recording() && !inputs.is_replaying()) return int64_t{1};
+  if (wait == LockWait::kSkip) {
+    const std::optional<bool> answer = find_answer(context, Action::kLockForTransaction, locks, ask);
+    // A row that has appeared since counts as locked by its writer. As a conflict, it would keep a worker
+    // from ever claiming the rows of a short queue that grows.
+    if (!answer && !context.lock_answers.try_skip_unknown_row()) throw_missing_answer();
+    return int64_t{answer.value_or(false)};
+  }
+  if (inputs.is_replaying()) return int64_t{1};
+  if (probe == nullptr) throw_missing_probe();
+  call_external([&] { return ask(*probe); });
   return int64_t{1};
 }
 
@@ -77,41 +117,36 @@ Lock make_advisory_lock(std::span<Value> arguments, LockMode mode) {
   return {{LockKind::kAdvisoryPair, "", static_cast<int64_t>(bits)}, mode};
 }
 
-[[noreturn]] void throw_unknown_answer(const Inputs& inputs) {
-  if (inputs.is_replaying()) {
-    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
-                             .message = "a concurrent transaction has changed the key of an advisory lock",
-                             .hint = "The transaction might succeed if retried."});
-  }
-  throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
-                           .message =
-                               "advisory locks are not supported in a view, a trigger, a default, a job, or "
-                               "a procedure outside an interactive block",
-                           .hint = "Call the function in a statement of its own."});
-}
-
-Value call_advisory_function(Inputs& inputs, const AdvisoryFunction& function, LockMode mode,
+Value call_advisory_function(TransactionContext& context, const AdvisoryFunction& function, LockMode mode,
                              std::span<Value> arguments) {
   if (std::ranges::count(arguments, Value()) != 0) return Null();
   const Lock lock = make_advisory_lock(arguments, mode);
-  const std::optional<bool> answer = find_answer(inputs, {&lock, 1}, [&](LockProbe& probe) {
+  const std::optional<bool> answer = find_answer(context, function.action, {&lock, 1}, [&](LockProbe& probe) {
     return function.action == Action::kUnlock ? probe.unlock(lock)
                                               : probe.lock_advisory(function.action, lock, function.wait);
   });
-  if (!answer && !(inputs.is_replaying() && function.wait == LockWait::kTry)) throw_unknown_answer(inputs);
-  return function.wait == LockWait::kTry ? Value(int64_t{answer.value_or(false)}) : Value(std::string());
+  if (!answer) throw_missing_answer();
+  return function.wait == LockWait::kTry ? Value(int64_t{*answer}) : Value(std::string());
 }
 
-Value unlock_all(Inputs& inputs) {
+Value unlock_all(TransactionContext& context) {
   const auto ask = [](LockProbe& probe) {
     probe.unlock_all();
     return true;
   };
-  if (!find_answer(inputs, {}, ask)) throw_unknown_answer(inputs);
+  if (!find_answer(context, Action::kUnlockAll, {}, ask)) throw_missing_answer();
   return std::string();
 }
 
 }  // namespace
+
+bool is_missing_probe(const Error& error) {
+  return error.sqlstate == sqlstate::kFeatureNotSupported && error.message == kMissingProbeMessage;
+}
+
+void finish_lock_replay(const TransactionContext& context) {
+  if (context.lock_answers.has_replaced_row()) throw_missing_answer();
+}
 
 int64_t hash_row_key(std::span<const Value> key) {
   thread_local Hasher hasher;
@@ -122,19 +157,18 @@ int64_t hash_row_key(std::span<const Value> key) {
 
 void register_lock_functions(TransactionContext& context) {
   Connection& connection = context.connection;
-  Inputs& inputs = context.inputs;
   connection.register_function("quorate_row_key", -1, SQLITE_DETERMINISTIC,
                                [](std::span<Value> key) { return hash_row_key(key); });
   connection.register_function("quorate_lock_row", -1, 0,
-                               [&](std::span<Value> arguments) { return lock_row(inputs, arguments); });
-  connection.register_function("pg_advisory_unlock_all", 0, 0, [&](auto) { return unlock_all(inputs); });
+                               [&](std::span<Value> arguments) { return lock_row(context, arguments); });
+  connection.register_function("pg_advisory_unlock_all", 0, 0, [&](auto) { return unlock_all(context); });
   for (const AdvisoryFunction& function : kAdvisoryFunctions) {
     for (const LockMode mode : {LockMode::kShare, LockMode::kUpdate}) {
       const std::string name = fmt::format("{}{}", function.name, mode == LockMode::kShare ? "_shared" : "");
       for (const int argument_count : {1, 2}) {
         connection.register_function(name.c_str(), argument_count, 0,
-                                     [&inputs, &function, mode](std::span<Value> arguments) {
-                                       return call_advisory_function(inputs, function, mode, arguments);
+                                     [&context, &function, mode](std::span<Value> arguments) {
+                                       return call_advisory_function(context, function, mode, arguments);
                                      });
       }
     }

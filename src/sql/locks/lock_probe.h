@@ -47,6 +47,7 @@ class LockProbe {
     std::shared_ptr<const HeldLocks> held;
     std::shared_ptr<const LockSet> refused;  // Since the statement began.
     bool locks_changed_rows = false;         // And the unique keys of the inserted ones.
+    bool takes_explicit_locks = true;        // Otherwise the session only reads the changed rows from it.
     bool locks_new_primary_keys = false;
     // The execution will be discarded. So it consumes no sequence value, and fails if it is not short.
     bool is_trial = false;
@@ -66,6 +67,7 @@ class LockProbe {
   void unlock_all();
 
   bool locks_changed_rows() const { return options_.locks_changed_rows; }
+  bool takes_explicit_locks() const { return options_.takes_explicit_locks; }
   bool locks_new_primary_keys() const { return options_.locks_new_primary_keys; }
   bool is_trial() const { return options_.is_trial; }
   // Returns false, and drops all implicit locks, past kMaxImplicitLockCount.
