@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/block_checksums.h"
 #include "base/descriptor.h"
 #include "base/error.h"
 
@@ -32,25 +33,28 @@ class DiskLease {
 // 54000, which names the quota and its setting.
 Error make_disk_quota_error();
 
-// It vanishes with the object or the process. Reads may overlap each other and one write. Methods throw
-// SqlException: 54000 past the quota, 53100 on a full disk, and otherwise 58030.
+// It vanishes with the object or the process. Reads may overlap as in BlockChecksums, and return only what
+// was written. Methods throw SqlException: 54000 past the quota, 53100 on a full disk, and otherwise 58030.
 class TemporaryFile {
  public:
-  TemporaryFile();
+  // `block_bytes` is the unit of its checksums.
+  explicit TemporaryFile(size_t block_bytes);
   TemporaryFile(const TemporaryFile&) = delete;
   ~TemporaryFile();
 
   void write_at(uint64_t offset, std::span<const char> data);
   // The range must have been written.
   void read_at(uint64_t offset, std::span<char> output) const;
-  uint64_t get_size() const { return size_; }
+  uint64_t get_size() const { return checksums_.get_size(); }
 
  private:
   friend class FileMapping;
 
+  int read_unchecked(uint64_t offset, std::span<char> output) const;
+
   DiskLease lease_;
   Descriptor descriptor_;
-  uint64_t size_ = 0;
+  BlockChecksums checksums_;
 };
 
 // The contents of a file that is not empty, for one pass from start to end. Not thread-safe.
@@ -61,12 +65,16 @@ class FileMapping {
   FileMapping(const FileMapping&) = delete;
   ~FileMapping();
 
+  // Nothing that is computed from them may be used before check_and_release has covered them.
   std::string_view get_bytes() const { return {bytes_.data(), bytes_.size()}; }
-  // Removes most of the bytes before `offset` from the resident size. They stay readable.
-  void release_before(size_t offset);
+  // Throws 58030 unless the bytes from the last call's `offset` to this one's, and a few more, are those that
+  // were written. Then removes most of them from the resident size. They stay readable.
+  void check_and_release(size_t offset);
 
  private:
+  const TemporaryFile& file_;
   std::span<char> bytes_;
+  size_t checked_bytes_ = 0;
   size_t released_bytes_ = 0;
 };
 

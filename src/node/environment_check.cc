@@ -65,6 +65,14 @@ void check_environment(const fs::path& data_directory) {
     check_access(data_directory / name);
     for (const auto& entry : fs::recursive_directory_iterator(data_directory / name)) check_access(entry);
   }
+  for (const fs::path& directory : {data_directory, data_directory / "log", data_directory / "state"}) {
+    if (!is_in_memory(directory) || secure_getenv(kAllowMemoryDataVariable) != nullptr) continue;
+    throw ConfigError(
+        fmt::format("the file system of {} is tmpfs or ramfs, which loses all data when the host restarts; "
+                    "use ext4 or XFS, "
+                    "or set {}=1 for a test",
+                    directory.string(), kAllowMemoryDataVariable));
+  }
   if (!supports_direct_io(data_directory)) {
     throw ConfigError(
         fmt::format("the file system of data directory {} does not support O_DIRECT; use ext4 or XFS",

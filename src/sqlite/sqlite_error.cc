@@ -181,7 +181,8 @@ Error classify_temporary_file_error(int code, std::string_view message) {
             .hint = "Free space in the node's TMPDIR."};
   }
   return {.sqlstate = sqlstate::kIoError,
-          .message = fmt::format("cannot use a temporary file: {}", message),
+          .message = fmt::format("cannot use a temporary file: {}",
+                                 code == SQLITE_IOERR_DATA ? "a block fails its checksum" : message),
           .hint = "Check the node's TMPDIR and its limit on open files."};
 }
 

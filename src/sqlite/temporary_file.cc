@@ -19,6 +19,7 @@ MemoryPool& get_pool() {
 // The default VFS's file follows it in memory.
 struct SortFile : sqlite3_file {
   TemporaryFileBudget::FileCharge charge;
+  BlockChecksums checksums{/*block_bytes=*/4 * kKiB};  // SQLite reads and writes pages of this size.
 };
 
 sqlite3_file* get_inner_file(sqlite3_file* file) {
@@ -31,27 +32,73 @@ int forward_call(sqlite3_file* file, Arguments... arguments) {
   return (inner->pMethods->*method)(inner, arguments...);
 }
 
+auto make_reader(sqlite3_file* file) {
+  return [file](uint64_t offset, std::span<char> output) {
+    const int code = forward_call<&sqlite3_io_methods::xRead>(file, static_cast<void*>(output.data()),
+                                                              static_cast<int>(output.size()),
+                                                              static_cast<sqlite3_int64>(offset));
+    return code == SQLITE_IOERR_SHORT_READ ? BlockChecksums::kMismatch : code;
+  };
+}
+
+// `operation` takes the file's BlockChecksums, and returns the code of one of their methods.
+int use_checksums(sqlite3_file* file, auto operation) {
+  try {
+    const int code = operation(static_cast<SortFile*>(file)->checksums);
+    return code == BlockChecksums::kMismatch ? SQLITE_IOERR_DATA : code;
+  } catch (const std::bad_alloc&) {
+    return SQLITE_IOERR_NOMEM;
+  }
+}
+
+int read_file(sqlite3_file* file, void* buffer, int size, sqlite3_int64 offset) {
+  return use_checksums(file, [&](const BlockChecksums& checksums) {
+    const std::span output(static_cast<char*>(buffer), size);
+    const auto stored_bytes =
+        std::clamp<int64_t>(static_cast<int64_t>(checksums.get_size()) - offset, 0, size);
+    std::ranges::fill(output.subspan(stored_bytes), 0);
+    const int code =
+        stored_bytes == 0 ? 0 : checksums.read_range(offset, output.first(stored_bytes), make_reader(file));
+    return code == 0 && stored_bytes < size ? SQLITE_IOERR_SHORT_READ : code;
+  });
+}
+
 int write_file(sqlite3_file* file, const void* buffer, int size, sqlite3_int64 offset) {
   if (!TemporaryFileBudget::try_grow_file(static_cast<SortFile*>(file)->charge, offset + size))
     return SQLITE_FULL;
-  const int result = forward_call<&sqlite3_io_methods::xWrite>(file, buffer, size, offset);
-  return result == SQLITE_FULL ? kTemporaryDiskFullCode : result;
+  const auto write = [&](uint64_t, std::span<const char>) {
+    const int code = forward_call<&sqlite3_io_methods::xWrite>(file, buffer, size, offset);
+    return code == SQLITE_FULL ? kTemporaryDiskFullCode : code;
+  };
+  return use_checksums(file, [&](BlockChecksums& checksums) {
+    return checksums.write_range(offset, std::span(static_cast<const char*>(buffer), size), make_reader(file),
+                                 write);
+  });
+}
+
+int truncate_file(sqlite3_file* file, sqlite3_int64 size) {
+  return use_checksums(file, [&](BlockChecksums& checksums) {
+    const int code = checksums.truncate(std::min<uint64_t>(size, checksums.get_size()), make_reader(file));
+    return code != 0 ? code : forward_call<&sqlite3_io_methods::xTruncate>(file, size);
+  });
 }
 
 int close_file(sqlite3_file* file) {
-  TemporaryFileBudget::FileCharge& charge = static_cast<SortFile*>(file)->charge;
-  TemporaryFileBudget::release_file(charge);
-  std::destroy_at(&charge);
-  return forward_call<&sqlite3_io_methods::xClose>(file);
+  const int code = forward_call<&sqlite3_io_methods::xClose>(file);
+  TemporaryFileBudget::release_file(static_cast<SortFile*>(file)->charge);
+  std::destroy_at(static_cast<SortFile*>(file));
+  // SQLite clears `pMethods` afterwards.
+  new (file) sqlite3_file{};
+  return code;
 }
 
 // Version 1 has no memory mapping, and size hints are ignored, so only xWrite extends a file.
 constexpr sqlite3_io_methods kMethods = {
     .iVersion = 1,
     .xClose = close_file,
-    .xRead = forward_call<&sqlite3_io_methods::xRead>,
+    .xRead = read_file,
     .xWrite = write_file,
-    .xTruncate = forward_call<&sqlite3_io_methods::xTruncate>,
+    .xTruncate = truncate_file,
     .xSync = forward_call<&sqlite3_io_methods::xSync>,
     .xFileSize = forward_call<&sqlite3_io_methods::xFileSize>,
     .xLock = forward_call<&sqlite3_io_methods::xLock>,

@@ -4,6 +4,7 @@ import contextlib
 import os
 import resource
 import subprocess
+import tempfile
 
 import psycopg
 import pytest
@@ -140,3 +141,13 @@ def test_deepest_chain_of_triggers_fits_the_stack_whatever_its_limit(deploy, lin
             client.execute("DELETE FROM t0")
         client.execute("DELETE FROM t15")
         assert client.execute("SELECT value FROM results").fetchall() == [(300,)]
+
+
+def test_data_directory_in_memory_is_refused(deploy):
+    deployment = deploy()
+    (node,) = deployment.nodes
+    environment = {name: value for name, value in os.environ.items() if "DATA_IN_MEMORY" not in name}
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        node.data_directory.symlink_to(directory)
+        assert deployment.start_node(node, env=environment).wait(timeout=20) == 1
+    assert "is tmpfs or ramfs" in node.read_log()

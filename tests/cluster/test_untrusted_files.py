@@ -235,6 +235,7 @@ def test_unreadable_sector_of_the_journal_fails_only_its_page(deploy, tmp_path):
 
 @pytest.mark.parametrize("pattern, text, error", [
     ("state/pages/database.sqlite", b"first-note", errno.ENODATA),
+    ("state/pages/database.sqlite", b"first-note", errno.EUCLEAN),
     ("state/pages/database.sqlite", b"SQLite format", errno.EIO),
     ("state/records/*.idx", b"", errno.EBADMSG),
     ("state/records/*.sst", b"partitionedfilter", errno.ENODATA),

@@ -83,6 +83,22 @@ ssize_t pread(int descriptor, void* buffer, size_t byte_count, off_t offset) {
   return -1;
 }
 
+// As after a failed write-back, the call succeeds, but a range that it overwrites keeps its earlier contents, and so
+// does the block at kLostOffset.
+ssize_t pwrite(int descriptor, const void* buffer, size_t byte_count, off_t offset) {
+  enum { kLostOffset = 40960 };
+  struct stat status;
+  if (has_fault("lost_write", descriptor) && fstat(descriptor, &status) == 0 && offset + (off_t)byte_count <= status.st_size)
+    return byte_count;
+  char old_block[4096] = "";
+  const int is_lost = offset <= kLostOffset && kLostOffset < offset + (off_t)byte_count && has_fault("lost_write", descriptor);
+  if (is_lost) syscall(SYS_pread64, descriptor, old_block, sizeof old_block, kLostOffset);
+  const ssize_t result = syscall(SYS_pwrite64, descriptor, buffer, byte_count, offset);
+  if (is_lost) syscall(SYS_pwrite64, descriptor, old_block, sizeof old_block, kLostOffset);
+  return result;
+}
+
+ssize_t pwrite64(int, const void*, size_t, off_t) __attribute__((alias("pwrite")));
 ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 
 // The asynchronous reads of this thread that are hung or slow, and have not reached the kernel.

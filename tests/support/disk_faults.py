@@ -51,6 +51,10 @@ class DiskFaults:
     def fail_reads(self, pattern: str, thread_name: str) -> ContextManager[None]:
         return self._enable_fault("failed_read", f"{thread_name}:{pattern}")
 
+    def lose_writes(self, pattern: str) -> ContextManager[None]:
+        """Writes succeed, but overwritten ranges and the 4 KiB at offset 40,960 keep their contents."""
+        return self._enable_fault("lost_write", f"*:{pattern}")
+
     def has_injected(self, operation: str) -> bool:
         """Whether a "flush" or a "read" has hung, or any fault has hit an "asynchronous_read"."""
         return (self._directory / f"injected_{operation}").exists()

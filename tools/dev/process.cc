@@ -10,6 +10,7 @@
 #include <array>
 #include <csignal>
 
+#include "base/file_system_features.h"
 #include "base/types.h"
 
 namespace quorate::dev {
@@ -54,6 +55,7 @@ constexpr int kSpawnFlags = CLONE_VM | CLONE_VFORK | SIGCHLD;
 struct SpawnRequest {
   const char* executable;
   char* const* arguments;
+  char* const* environment;
   int input;
   int output;
   const cpu_set_t& cpus;
@@ -61,7 +63,7 @@ struct SpawnRequest {
   int error_number = 0;
 };
 
-// Shares memory with the suspended parent until execv.
+// Shares memory with the suspended parent until execve.
 int run_spawned_child(void* pointer) {
   auto& request = *static_cast<SpawnRequest*>(pointer);
   sigset_t no_signals;
@@ -72,7 +74,7 @@ int run_spawned_child(void* pointer) {
       dup2(request.output, STDERR_FILENO) >= 0) {
     closefrom(STDERR_FILENO + 1);
     sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-    execv(request.executable, request.arguments);
+    execve(request.executable, request.arguments, request.environment);
   }
   request.error_number = errno;
   return 1;
@@ -108,14 +110,24 @@ ChildProcess::ChildProcess(const std::filesystem::path& executable, std::vector<
   argument_pointers.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
   argument_pointers.push_back(nullptr);
+  // A local cluster is for tests, and its directory may be on tmpfs.
+  std::string allow_memory_data = std::string(kAllowMemoryDataVariable) + "=1";
+  std::vector<char*> environment = {allow_memory_data.data()};
+  for (char** variable = environ; *variable != nullptr; ++variable) environment.push_back(*variable);
+  environment.push_back(nullptr);
   const Descriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null");
   const Descriptor output(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
                           "open " + log_path.string());
 
   // fork would stall a load generator in this process while it copies the page tables, and posix_spawn
   // cannot register the child before it runs.
-  SpawnRequest request{
-      executable.c_str(), argument_pointers.data(), input.get_number(), output.get_number(), cpus, cleanup};
+  SpawnRequest request{executable.c_str(),
+                       argument_pointers.data(),
+                       environment.data(),
+                       input.get_number(),
+                       output.get_number(),
+                       cpus,
+                       cleanup};
   std::vector<char> stack(256 * kKiB);
   process_id_ = check_system_call(
       clone(run_spawned_child, stack.data() + stack.size(), kSpawnFlags, &request), "clone");

@@ -15,6 +15,7 @@ constexpr size_t kPieceBytes = kMiB;
 constexpr std::string_view kTerminator = "\\.\n";
 // A step ends with the row that takes it to this size.
 constexpr size_t kMaxStepBytes = 256 * kKiB;
+constexpr size_t kFileBlockBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -34,7 +35,7 @@ bool CopyInput::needs_write() const {
 
 void CopyInput::write_to_file(bool is_complete) {
   execution::WorkerPool::report_progress();
-  if (!file_) file_.emplace();
+  if (!file_) file_.emplace(kFileBlockBytes);
   std::string_view rest = buffer_;
   while (rest.size() > (is_complete ? 0 : kPieceBytes + kTerminator.size())) {
     const std::string_view piece = rest.substr(0, kPieceBytes);
@@ -77,7 +78,7 @@ CopyInput::Rows CopyInput::read_rows(size_t max_count) {
     rows.error = exception.get_error();
     rows.is_last = true;
   }
-  mapping_->release_before(reader_->get_offset());
+  mapping_->check_and_release(reader_->get_offset());
   return rows;
 }
 

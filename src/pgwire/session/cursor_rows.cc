@@ -7,6 +7,7 @@ namespace {
 
 // Most cursors only move forward, so one without SCROLL stops storing its rows here.
 constexpr uint64_t kMaxDefaultStoredBytes = 64 * kMiB;
+constexpr size_t kFileBlockBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -40,7 +41,7 @@ void CursorRows::store_batch() {
     stored_batches_ = {};
   }
   if (scrolling_ != sql::CursorScrolling::kNoScroll) {
-    if (!file_) file_.emplace();
+    if (!file_) file_.emplace(kFileBlockBytes);
     const std::string bytes = encode(get_values());
     const StoredBatch batch{first_row_, file_->get_size(), bytes.size()};
     file_->write_at(batch.offset, bytes);

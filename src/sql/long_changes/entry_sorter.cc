@@ -1,7 +1,5 @@
 #include "sql/long_changes/entry_sorter.h"
 
-#include <xxhash.h>
-
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 
@@ -17,7 +15,6 @@ constexpr size_t kBlockBytes = 32 * kKiB;
 
 // A block of a run has this header, and then each record after its size.
 struct BlockHeader {
-  uint64_t checksum = 0;
   uint64_t size = 0;
 };
 
@@ -136,10 +133,10 @@ class EntrySorter::RunWriter {
  private:
   void write_block() {
     const Bytes contents = Bytes(block_).subspan(sizeof(BlockHeader));
-    const uint64_t offset = level_.file.get_size();
-    const BlockHeader header{XXH3_64bits_withSeed(contents.data(), contents.size(), offset), contents.size()};
+    const BlockHeader header{contents.size()};
     std::memcpy(block_.data(), &header, sizeof(header));
-    level_.file.write_at(offset, {reinterpret_cast<const char*>(block_.data()), block_.size()});
+    level_.file.write_at(level_.file.get_size(),
+                         {reinterpret_cast<const char*>(block_.data()), block_.size()});
     block_.resize(sizeof(BlockHeader));
   }
 
@@ -188,14 +185,12 @@ class EntrySorter::Merger {
   };
 
   static void read_block(Source& source) {
-    auto& [begin, end] = source.unread;
+    uint64_t& begin = source.unread.begin;
     BlockHeader header;
     source.file->read_at(begin, {reinterpret_cast<char*>(&header), sizeof(header)});
-    const size_t size = std::min(header.size, end - begin - sizeof(header));
+    const size_t size = header.size;
     source.block.resize(size + kRecordSlackBytes);
     source.file->read_at(begin + sizeof(header), {reinterpret_cast<char*>(source.block.data()), size});
-    if (XXH3_64bits_withSeed(source.block.data(), size, begin) != header.checksum)
-      throw SqlException("58030", "a temporary file of the index build has failed its checksum");
     source.rest = Bytes(source.block).first(size);
     begin += sizeof(header) + size;
   }

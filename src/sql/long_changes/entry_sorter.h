@@ -12,7 +12,7 @@ namespace quorate::sql {
 unsigned __int128 make_sort_prefix(direct::Bytes record, const direct::KeyOrder& order);
 
 // Sorts any number of index records, in about `memory_bytes` and in temporary files with checksums. Methods
-// throw as those of TemporaryFile do, 58030 for a wrong checksum, and direct::Fallback for a malformed
+// throw as those of TemporaryFile do, and direct::Fallback for a malformed
 // record. Not thread-safe.
 class EntrySorter {
  public:
@@ -38,7 +38,7 @@ class EntrySorter {
   };
   // Each run of a level is the merge of all runs that the level below had.
   struct Level {
-    TemporaryFile file;
+    TemporaryFile file{/*block_bytes=*/16 * kKiB};
     std::vector<Run> runs;
   };
   class RunWriter;

@@ -1,17 +1,12 @@
 #include "storage/pages/spilled_pages.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-
-#include "base/sqlstate.h"
-#include "storage/pages/page_format.h"
 
 namespace quorate::storage {
 namespace {
 
-// With the free space of its node.
-constexpr size_t kIndexBytesPerVersion = 16;
+// With the free space of its node, and the checksum of its slot.
+constexpr size_t kIndexBytesPerVersion = 20;
 
 }  // namespace
 
@@ -32,10 +27,7 @@ bool SpilledPages::try_read_page(PageNumber number, Ordinal ordinal, PageSpan ou
   const uint64_t offset = uint64_t{version->slot} * kPageBytes;
   lock.unlock();
   file_->read_at(offset, output);
-  if (const std::optional<PageTrailer> trailer = verify_page(output); trailer && trailer->number == number)
-    return true;
-  throw SqlException(sqlstate::kIoError,
-                     fmt::format("page {} of a temporary file fails its checksum", number));
+  return true;
 }
 
 SpilledPages::Ordinal SpilledPages::get_last_ordinal(PageNumber number) const {
@@ -51,12 +43,11 @@ size_t SpilledPages::get_index_bytes() const {
 }
 
 void SpilledPages::add_versions(std::span<Version> versions, std::span<const PageSpan> contents) {
-  if (!file_) file_.emplace();
+  if (!file_) file_.emplace(kPageBytes);
   while (free_slots_.size() < versions.size()) free_slots_.insert(free_slots_.begin(), slot_count_++);
   for (size_t index = 0; index < versions.size(); ++index) {
     Version& version = versions[index];
     version.slot = free_slots_[free_slots_.size() - 1 - index];
-    seal_page(contents[index], {.number = version.number});
     file_->write_at(uint64_t{version.slot} * kPageBytes, contents[index]);
   }
   free_slots_.resize(free_slots_.size() - versions.size());

@@ -33,8 +33,7 @@ class SpilledPages {
   Ordinal get_last_ordinal(PageNumber number) const;
   size_t get_index_bytes() const;
 
-  // Adds the versions at once. `contents` has one page for each, and gets their trailers. After an exception
-  // nothing has been added.
+  // Adds the versions at once. `contents` has one page for each. After an exception nothing has been added.
   void add_versions(std::span<Version> versions, std::span<const PageSpan> contents);
   // Keeps only the versions that serve one of `open_ordinals`, which ascend.
   void remove_unused_versions(std::span<const Ordinal> open_ordinals);
