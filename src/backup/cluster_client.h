@@ -33,6 +33,8 @@ class ClusterClient {
 
   // Waits a few seconds for the link, and returns nullopt if the node does not answer.
   std::optional<Source> describe_node(const std::string& name);
+  // See RpcHost.
+  bool is_connected(const std::string& name) { return host_.is_connected(get_node_id(name)); }
   // Sends `request` once. Returns nullopt if the node refuses it or does not answer within 10 s.
   template <typename Body>
   std::optional<typename Body::Reply> try_call(const std::string& name, const Body& request) {

@@ -7,16 +7,18 @@
 #include "backup/cluster_client.h"
 #include "cli/commands.h"
 #include "cli/emulated_network.h"
-#include "consensus/log_shape.h"
-#include "consensus/quorum.h"
+#include "consensus/survivors.h"
 
 namespace quorate::cli {
 namespace {
 
 using consensus::OperatorReply;
-using Replies = std::map<std::string, OperatorReply>;  // By name, of the nodes that answered.
+using consensus::Survivors;
+using Replies = consensus::OperatorReplies;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+// A round waits 3 s for a silent node, which may be opening its files or be cut off for a moment.
+constexpr int kConfirmingRoundCount = 3;
 constexpr const char* kConsentFlag = "--accept-data-loss";
 
 struct QuorumOptions {
@@ -71,11 +73,29 @@ class OperatorClient {
     return replies;
   }
 
-  // Throws if no node answers.
-  Replies inspect_nodes() {
-    Replies replies = send_action(list_all_names(), consensus::InspectNode{});
-    if (replies.empty()) throw std::runtime_error("no node of the cluster file answers on its peer_address");
-    return replies;
+  // Asks silent nodes `round_count` times, and until the timeout if their links are up: such a node is not lost.
+  // Throws after that timeout, or if no node answers.
+  Replies inspect_nodes(int round_count) {
+    const TimePoint deadline = Clock::now() + timeout_;
+    for (int round = 1;; ++round) {
+      Replies replies = send_action(list_all_names(), consensus::InspectNode{});
+      std::vector<std::string> names = list_all_names();
+      std::erase_if(names, [&](const std::string& name) { return replies.contains(name); });
+      if (names.empty()) return replies;
+      std::erase_if(names, [&](const std::string& name) { return !client_.is_connected(name); });
+      if (replies.empty() && (names.empty() || round >= kConfirmingRoundCount)) {
+        throw std::runtime_error(
+            "no node of the cluster file answers on its peer_address; a node answers once it has replayed its log");
+      }
+      if (names.empty() && round >= round_count) return replies;
+      if (!names.empty() && Clock::now() >= deadline) {
+        throw std::runtime_error(fmt::format(
+            "nothing has changed: {} run but do not answer, as during the replay of a log; repeat the command "
+            "later, or stop those nodes to go on without them",
+            fmt::join(names, ", ")));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
   }
 
   // Repeats `action` on `names` until `is_done`. After the timeout, throws with what the nodes wait for.
@@ -112,46 +132,6 @@ void require_consent(const QuorumOptions& options) {
         fmt::format("nothing has changed; repeat the command with {} to go ahead", kConsentFlag));
 }
 
-// The nodes that can take part in a quorum, and the one whose log the others must adopt.
-struct Survivors {
-  explicit Survivors(const Replies& replies) {
-    for (const auto& [name, reply] : replies) {
-      if (reply.state.has_conflicting_commit) continue;
-      names.push_back(name);
-      if (best == nullptr || has_better_log(reply.state, *best)) {
-        best_name = name;
-        best = &reply.state;
-      }
-    }
-    if (best == nullptr || best->log.end == LogPosition())
-      throw std::runtime_error("no node that answers has usable data; restore a backup");
-  }
-
-  static bool has_better_log(const consensus::RecoveryReply& left, const consensus::RecoveryReply& right) {
-    return have_diverged(left.get_history(), right.get_history())
-               ? is_later(left.get_history(), right.get_history())
-               : is_more_recent(left.log, right.log);
-  }
-
-  bool form_quorum() const {
-    const consensus::Quorum quorum(best->memberships);
-    return quorum.is_reached(
-        [&](NodeId id) { return std::ranges::count(names, quorum.find_member(id)->config.name) > 0; });
-  }
-
-  std::vector<std::string> list_absent_members() const {
-    std::vector<std::string> absent_names;
-    for (const consensus::Member& member : best->memberships.back().members) {
-      if (std::ranges::count(names, member.config.name) == 0) absent_names.push_back(member.config.name);
-    }
-    return absent_names;
-  }
-
-  std::vector<std::string> names;
-  std::string best_name;
-  const consensus::RecoveryReply* best = nullptr;
-};
-
 void bootstrap_cluster(const QuorumOptions& options) {
   OperatorClient client(options);
   const std::vector<std::string> names = client.list_all_names();
@@ -167,13 +147,13 @@ void bootstrap_cluster(const QuorumOptions& options) {
 
 void trust_disks(const QuorumOptions& options) {
   OperatorClient client(options);
-  const Replies replies = client.inspect_nodes();
+  const Replies replies = client.inspect_nodes(/*round_count=*/1);
   const Survivors survivors(replies);
   std::vector<std::string> names = list_names(replies, [](const OperatorReply& reply) {
     return !reply.state.is_recovered && !reply.state.has_conflicting_commit && reply.wait_reason;
   });
   std::erase_if(names, [&](const std::string& name) {
-    const consensus::Member* member = survivors.best->memberships.back().find_member_by_name(name);
+    const consensus::Member* member = survivors.best->memberships.back().find_member(replies.at(name).node_id);
     return member == nullptr || !member->is_voter() ||
            (!options.node_name.empty() && name != options.node_name);
   });
@@ -202,7 +182,7 @@ void trust_disks(const QuorumOptions& options) {
     fmt::print("If {} return with such writes, they keep them and raise an alarm.\n",
                fmt::join(absent_names, ", "));
   require_consent(options);
-  client.repeat_action(names, consensus::TrustDisk{}, [&](const Replies& latest) {
+  client.repeat_action(names, consensus::TrustDisk{survivors.best->log}, [&](const Replies& latest) {
     return list_names(latest, [](const OperatorReply& reply) { return reply.state.is_recovered; }) == names;
   });
   fmt::print("Recovered: {}.\n", fmt::join(names, ", "));
@@ -210,7 +190,7 @@ void trust_disks(const QuorumOptions& options) {
 
 void force_quorum(const QuorumOptions& options) {
   OperatorClient client(options);
-  const Replies replies = client.inspect_nodes();
+  const Replies replies = client.inspect_nodes(options.accepts_data_loss ? kConfirmingRoundCount : 1);
   if (has_master(replies))
     throw std::runtime_error("the cluster has a master; use `quorate remove-node` instead");
   const Survivors survivors(replies);

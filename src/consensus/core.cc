@@ -53,6 +53,7 @@ struct Core::Components {
   void end_mastership();
   void exclude_self();
   std::string describe_conflict() const;
+  bool hears_of_better_log(const ForceQuorum& action) const;
   std::optional<std::string> force_quorum(const ForceQuorum& action);
   void run_timers();
   void confirm_trusted_recovery();
@@ -80,13 +81,23 @@ struct Core::Components {
 };
 
 void Core::Components::receive_message(NodeId from, Message message) {
+  if (auto* notice = std::get_if<ReplayNotice>(&message.body)) {
+    if (message.cluster_id == context.durable.cluster_id) history_guard.on_replay_notice(*notice);
+    if (history_guard.must_yield() && !context.conflicting_commit) exclude_self();
+    return recovery.on_replay_notice(from, std::move(*notice));
+  }
   if (!identity.admit_message(from, message)) return;
+  const bool was_expelled = history_guard.is_expelled();
   // A delayed message says nothing about the history of the run that has replaced its sender.
   const bool is_replaced =
       message.incarnation < context.get_incarnation(from) && peers.find_status(from) != nullptr;
   if (!is_replaced && !history_guard.admit_message(from, message)) {
     if (history_guard.must_yield() && !context.conflicting_commit) exclude_self();
     return dispatch_other_history(from, message);
+  }
+  if (was_expelled && !history_guard.must_yield()) {  // The forced quorum has added this node again.
+    context.conflicting_commit.reset();
+    recovery.restart();
   }
   if (context.conflicting_commit && !std::holds_alternative<Ping>(message.body))
     return dispatch_other_history(from, message);
@@ -227,6 +238,18 @@ std::string Core::Components::describe_conflict() const {
       context.conflicting_commit->index, context.conflicting_commit->term);
 }
 
+// The operator's host may not reach a survivor that this node hears from.
+bool Core::Components::hears_of_better_log(const ForceQuorum& action) const {
+  const auto has_better_log = [&](const Member& member) {
+    const PeerStatus* status = peers.find_status(member.id);
+    return status != nullptr && !status->has_conflicting_commit &&
+           is_more_recent(status->log_end, context.log.get_end()) &&
+           std::ranges::count(action.survivor_names, member.config.name) == 0;
+  };
+  return recovery.find_replaying_peer(recovery.make_reply()) ||
+         std::ranges::any_of(context.log.get_memberships().get_latest().membership.members, has_better_log);
+}
+
 // As the only voter, this node commits the new membership without any message that could reach a removed
 // node.
 std::optional<std::string> Core::Components::force_quorum(const ForceQuorum& action) {
@@ -241,6 +264,8 @@ std::optional<std::string> Core::Components::force_quorum(const ForceQuorum& act
   if (has_requested_snapshot || log.get_refusal() || log.is_closed())
     return "it waits for a snapshot, cannot execute its log or is stopping; restart it, or stop it to use "
            "another node";
+  if (hears_of_better_log(action))
+    return "it hears from a node that has a more recent log, and has not answered this command";
   context.output.actions.emplace_back(Alarm{fmt::format(
       "an operator has forced a quorum; any commits after index {} are lost", log.get_end().index)});
   context.missing_index.reset();
@@ -458,10 +483,10 @@ OperatorReply Core::run_operator_action(const OperatorAction& action) {
   std::optional<std::string> refusal;
   std::visit(
       Overloaded{[](const InspectNode&) {}, [&](const PermitFormation&) { recovery.permit_formation(); },
-                 [&](const TrustDisk&) { recovery.trust_disk(); },
+                 [&](const TrustDisk& trust) { recovery.trust_disk(trust.accepted_log); },
                  [&](const ForceQuorum& force) { refusal = components_->force_quorum(force); }},
       action);
-  return {std::move(refusal), recovery.make_reply(), get_master().has_value(), get_wait_reason()};
+  return {std::move(refusal), recovery.make_reply(), get_master().has_value(), get_wait_reason(), components_->context.self};
 }
 
 void Core::prepare_shutdown() {

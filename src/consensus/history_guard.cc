@@ -4,30 +4,74 @@
 
 namespace quorate::consensus {
 
+namespace {
+
+// Returns the time of the last forced quorum among `resumptions` that `others` lack, or nullopt.
+std::optional<uint64_t> find_exclusive_force_time_ms(std::span<const Resumption> resumptions,
+                                                     std::span<const Resumption> others) {
+  std::optional<uint64_t> time_ms;
+  for (const Resumption& resumption : resumptions) {
+    if (resumption.is_forced && std::ranges::count(others, resumption) == 0) time_ms = resumption.time_ms;
+  }
+  return time_ms;
+}
+
+// Whether `resumptions` have a forced quorum that `others` lack. If each has one, the later prevails.
+bool has_later_forced_quorum(std::span<const Resumption> resumptions, std::span<const Resumption> others) {
+  const std::optional<uint64_t> time_ms = find_exclusive_force_time_ms(resumptions, others);
+  return time_ms && time_ms >= find_exclusive_force_time_ms(others, resumptions);
+}
+
+}  // namespace
+
 bool HistoryGuard::admit_message(NodeId from, const Message& message) {
   if (const auto* notice = std::get_if<CommitConflict>(&message.body); notice && notice->is_expulsion) {
     // This node may have been added again since, and have caught up.
-    is_expelled_ |= is_own_commit(notice->committed) &&
-                    context_.log.get_history().get_last_resumption() != message.last_resumption;
+    if (is_own_commit(notice->committed) && lacks_forced_quorum(notice->resumptions))
+      record_expulsion(true, notice->resumptions, message.committed.index);
     return false;
   }
   const bool has_conflict = update_conflict(from, message);
   const auto* ping = std::get_if<Ping>(&message.body);
   if (is_left_behind(from, message, has_conflict)) {
-    // Only the master is sure that the sender has not been added again.
-    if (ping != nullptr && context_.master == context_.self)
-      context_.send_message(from, CommitConflict{message.committed, /*is_expulsion=*/true});
+    // The sender may know none of the later members, and so not the master.
+    if (ping != nullptr && !context_.conflicting_commit && !must_yield()) {
+      context_.send_message(from, CommitConflict{message.committed, /*is_expulsion=*/true,
+                                                 context_.log.get_memberships().get_latest().resumptions});
+    }
     return false;
   }
+  // A node that follows a master pings only its members.
+  if (!has_conflict && ping != nullptr && !ping->is_reply && ping->status.is_following &&
+      lacks_forced_quorum(ping->status.resumptions))
+    record_expulsion(false, ping->status.resumptions, message.committed.index);
   if (!has_conflict || ping == nullptr) return !has_conflict;
   // The sender may lack the evidence, such as DurableState::unlogged_resumptions.
   context_.send_message(from, CommitConflict{message.committed});
-  // Old copies of one site's disks can be a whole quorum, of the membership before the cluster grew. A node
-  // that follows a master pings only its members.
+  // Old copies of one site's disks can be a whole quorum, of the membership before the cluster grew.
   const Quorum& quorum = context_.get_quorum();
   is_membership_superseded_ |= !ping->is_reply && ping->status.is_following && !quorum.has_voter(from) &&
                                !quorum.get_memberships().back().spans_two_sites();
   return false;
+}
+
+void HistoryGuard::on_replay_notice(const ReplayNotice& notice) {
+  if (context_.log.get_commit_index() != Index() && lacks_forced_quorum(notice.resumptions) &&
+      std::ranges::count(notice.member_ids, context_.self) == 0)
+    record_expulsion(true, notice.resumptions, notice.membership_position.index);
+}
+
+// A peer that lags may not know that this node has been added again, so the peer that knows the most decides. At
+// the same commit index, a peer that takes this node for a member has the further batch that adds it.
+void HistoryGuard::record_expulsion(bool is_expelled, std::span<const Resumption> resumptions, Index index) {
+  const std::pair version(*find_exclusive_force_time_ms(resumptions, {}), index);
+  if (version < expulsion_version_ || (version == expulsion_version_ && is_expelled)) return;
+  is_expelled_ = is_expelled;
+  expulsion_version_ = version;
+}
+
+bool HistoryGuard::lacks_forced_quorum(std::span<const Resumption> resumptions) const {
+  return has_later_forced_quorum(resumptions, context_.log.get_memberships().get_latest().resumptions);
 }
 
 bool HistoryGuard::must_yield() const {

@@ -15,12 +15,16 @@ class HistoryGuard {
 
   // Returns whether the core may process `message`.
   bool admit_message(NodeId from, const Message& message);
+  void on_replay_notice(const ReplayNotice& notice);
   // Whether the other history is the cluster's.
   bool must_yield() const;
-  // Whether an operator has forced a quorum without this node, or without its commits.
+  // Whether an operator has forced a quorum without this node, or without its commits. It becomes false again
+  // if that cluster adds this node.
   bool is_expelled() const { return is_expelled_; }
 
  private:
+  void record_expulsion(bool is_expelled, std::span<const Resumption> resumptions, Index index);
+  bool lacks_forced_quorum(std::span<const Resumption> resumptions) const;
   bool update_conflict(NodeId from, const Message& message);
   bool proves_conflict(const Message& message) const;
   bool is_own_commit(LogPosition position) const;
@@ -31,6 +35,8 @@ class HistoryGuard {
   std::map<NodeId, Incarnation> conflicting_peers_;
   bool is_membership_superseded_ = false;
   bool is_expelled_ = false;
+  // What the node that last decided `is_expelled_` knew: the time of the forced quorum, and an index of its log.
+  std::pair<uint64_t, Index> expulsion_version_;
 };
 
 }  // namespace quorate::consensus

@@ -82,6 +82,14 @@ void validate_message(const Message& message) {
 
 }  // namespace
 
+Message make_replay_notice(LogPosition log_end, const Batch& membership_batch) {
+  MembershipRecord record = decode_membership_record(*membership_batch.payload);
+  ReplayNotice notice{
+      log_end, {membership_batch.last_index, membership_batch.term}, std::move(record.resumptions)};
+  for (const Member& member : record.membership.members) notice.member_ids.push_back(member.id);
+  return {.cluster_id = record.cluster_id, .body = std::move(notice)};
+}
+
 bool uses_replication_channel(const Message& message) {
   return std::holds_alternative<Append>(message.body) || std::holds_alternative<Probe>(message.body) ||
          std::holds_alternative<FetchReply>(message.body);

@@ -59,9 +59,10 @@ struct StaleIncarnation {
 // Answers a ping: the sender's committed history contradicts `committed`.
 struct CommitConflict {
   LogPosition committed;
-  // The sender is the master of a quorum that an operator has forced since. The receiver must stop, even if
-  // it has a quorum of its own.
+  // The sender's log has a quorum that an operator has forced since. The receiver must stop, even if it has a
+  // quorum of its own.
   bool is_expulsion = false;
+  std::vector<Resumption> resumptions;  // Of an expulsion: all in the sender's log.
 };
 
 // ---- Recovery at start.
@@ -89,6 +90,18 @@ struct RecoveryReply {
   bool permits_formation = false;     // The deadline has not passed, or an operator has overridden it.
 
   History get_history() const { return {log.start, resumptions}; }
+};
+
+// A node sends this while it replays its log at its start, so that its peers do not count it as lost. It has no
+// core yet, so the header has only a cluster ID. The notice can delay or stop its receiver, but confirms nothing.
+struct ReplayNotice {
+  LogPosition log_end;
+  // Of a membership batch in the log's last term. That batch need not be the last, nor have committed.
+  LogPosition membership_position;
+  std::vector<Resumption> resumptions;
+  std::vector<NodeId> member_ids;
+
+  History get_history() const { return {membership_position, resumptions}; }
 };
 
 // ---- Elections. A pre-vote asks about the term after the header's, and changes no durable state.
@@ -229,7 +242,7 @@ struct FetchReply {
 using MessageBody =
     std::variant<Ping, StaleIncarnation, RecoveryRequest, RecoveryReply, VoteRequest, VoteGrant, Resignation,
                  Heartbeat, Probe, ProbeReply, Append, Acknowledgement, LogUnavailable, FetchRequest,
-                 FetchReply, ReadIndexRequest, ReadIndexReply, CommitConflict, SharedVotes>;
+                 FetchReply, ReadIndexRequest, ReadIndexReply, CommitConflict, SharedVotes, ReplayNotice>;
 
 struct Message {
   ClusterId cluster_id;
@@ -241,6 +254,9 @@ struct Message {
   LogPosition last_resumption;
   Index reproduced_index;  // The sender's. See LocalLog::get_reproduced_index.
 };
+
+// Returns a ReplayNotice. `membership_batch` is a kMembership batch of the term of `log_end`.
+Message make_replay_notice(LogPosition log_end, const Batch& membership_batch);
 
 // Whether `message` goes on the replication channel. No other may wait behind batches.
 bool uses_replication_channel(const Message& message);

@@ -19,11 +19,13 @@ struct PermitFormation {};
 // Lets a waiting node recover from the replies of any quorum, whatever their disks. If one of those is an old
 // copy or empty, the commits that only absent nodes hold are lost. Lasts for kOperatorPermitTimeout, and
 // while the node catches up.
-struct TrustDisk {};
+struct TrustDisk {
+  LogShape accepted_log;  // That of the operator's plan. The node recovers with no less recent one.
+};
 
 // Makes the node the only voter, with its present log. The commits that this log lacks are lost. The members
 // among `survivor_names` stay, and their voters are promoted again once they have caught up. All others are
-// removed.
+// removed. The node refuses while it hears of a more recent log from a node that replays or would be removed.
 struct ForceQuorum {
   std::vector<std::string> survivor_names;
 };
@@ -36,6 +38,7 @@ struct OperatorReply {
   RecoveryReply state;
   bool has_master = false;
   std::optional<std::string> wait_reason;
+  NodeId node_id;
 };
 
 }  // namespace quorate::consensus

@@ -31,7 +31,7 @@ Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialStat
   target_ = previous->recovery_target;
   peer_commit_index_ = previous->commit_index;
   context.needs_read_index = previous->needs_read_index;
-  if (previous->is_trusted_by_operator) trust_disk();
+  if (previous->accepted_log) trust_disk(*previous->accepted_log);
 }
 
 RestartState Recovery::get_restart_state() const {
@@ -41,7 +41,11 @@ RestartState Recovery::get_restart_state() const {
           .recovery_target = is_target_trusted_ || must_skip_terms_ ? std::nullopt : target_,
           .commit_index = std::max(peer_commit_index_, context_.log.get_commit_index()),
           .needs_read_index = context_.needs_read_index,
-          .is_trusted_by_operator = context_.is_trusted_by_operator()};
+          .accepted_log = get_accepted_log()};
+}
+
+std::optional<LogShape> Recovery::get_accepted_log() const {
+  return context_.is_trusted_by_operator() ? std::optional(accepted_log_) : std::nullopt;
 }
 
 void Recovery::on_read_index(Index index) {
@@ -93,8 +97,25 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
   } else {
     recovered_peers_.insert(from);
   }
+  replays_.erase(from);
   replies_[from] = std::move(reply);
   receipts_[from] = {incarnation, context_.now};
+}
+
+void Recovery::on_replay_notice(NodeId from, ReplayNotice notice) {
+  replays_[from] = {std::move(notice), context_.now};
+}
+
+std::optional<NodeId> Recovery::find_replaying_peer(const RecoveryReply& reply) const {
+  for (const auto& [id, replay] : replays_) {
+    if (context_.now - replay.time > kReplyLifetime) continue;
+    // The terms of two histories say nothing about which is the later.
+    const History history = replay.notice.get_history();
+    if (is_more_recent(replay.notice.log_end, reply.log.end) ||
+        (have_diverged(history, reply.get_history()) && is_later(history, reply.get_history())))
+      return id;
+  }
+  return std::nullopt;
 }
 
 // A reply whose log this node cannot copy is of use only if a later history supersedes it.
@@ -109,8 +130,10 @@ bool Recovery::is_abandoned(const History& history) const {
          have_diverged(find_latest_history(context_.log.get_history(), replies_), history);
 }
 
-void Recovery::trust_disk() {
-  if (!context_.is_recovered) context_.operator_trust_end = context_.now + kOperatorPermitTimeout;
+void Recovery::trust_disk(const LogShape& accepted_log) {
+  if (context_.is_recovered) return;
+  context_.operator_trust_end = context_.now + kOperatorPermitTimeout;
+  accepted_log_ = accepted_log;
 }
 
 void Recovery::force_completion() {
@@ -187,9 +210,12 @@ RecoveryEvidence Recovery::collect_evidence() const {
   const auto has_skipped_terms = [&](const auto& entry) {
     return entry.second.has_skipped_terms && is_in_same_outage(entry.second);
   };
+  RecoveryReply own_reply = make_reply();
+  const std::optional<NodeId> source = find_most_recent_peer();
+  const std::optional<NodeId> replaying_peer = find_replaying_peer(source ? replies_.at(*source) : own_reply);
   return {.options = context_.options,
           .self = context_.self,
-          .own_reply = make_reply(),
+          .own_reply = std::move(own_reply),
           .replies = replies_,
           .recovered_peers = std::move(recovered_peers),
           .has_peer_skipped_terms = std::ranges::any_of(replies_, has_skipped_terms),
@@ -199,7 +225,8 @@ RecoveryEvidence Recovery::collect_evidence() const {
           .has_heard_other_master = context_.has_heard_other_master,
           .has_member_marker = context_.has_member_marker,
           .may_predate_growth = context_.may_predate_growth,
-          .is_trusted_by_operator = context_.is_trusted_by_operator()};
+          .accepted_log = get_accepted_log(),
+          .replaying_peer = replaying_peer};
 }
 
 void Recovery::apply_decision(RecoveryDecision decision) {
@@ -236,7 +263,7 @@ void Recovery::apply_decision(RecoveryDecision decision) {
             if (target_ && !is_target_trusted_) return;
             if (!trust_start_time_) trust_start_time_ = context_.now;
             if (context_.is_trusted_by_operator()) {
-              trust_disk();  // The catch-up may outlast the permit.
+              trust_disk(accepted_log_);  // The catch-up may outlast the permit.
             } else if (!has_waited_for_missing_voters()) {
               return;
             }

@@ -24,13 +24,14 @@ class Recovery {
   void on_ping(NodeId from, const PeerStatus& status);
   void on_request(NodeId from, Incarnation incarnation);
   void on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply);
+  void on_replay_notice(NodeId from, ReplayNotice notice);
   // Begins again under a new incarnation.
   void restart();
   // Sets Context::is_recovered when recovery completes.
   void run_timers();
   // See the operator's actions of the same names.
   void permit_formation() { formation_permit_end_ = context_.now + kOperatorPermitTimeout; }
-  void trust_disk();
+  void trust_disk(const LogShape& accepted_log);
   // Completes recovery with this node's own log, and skips terms.
   void force_completion();
   RecoveryReply make_reply() const;
@@ -39,6 +40,8 @@ class Recovery {
   const std::vector<Membership>& get_memberships() const;
   // Returns the peer with the most recent log, if this node should fetch that log.
   std::optional<NodeId> get_log_source() const;
+  // Returns a peer that is replaying a log which may have commits that `reply` lacks.
+  std::optional<NodeId> find_replaying_peer(const RecoveryReply& reply) const;
   // Whether this node must not copy `history`. Adds the recovery replies to PeerMonitor::is_abandoned.
   bool is_abandoned(const History& history) const;
   // Tells an operator why the replies do not suffice. nullopt once they do.
@@ -55,6 +58,12 @@ class Recovery {
     TimePoint time;
   };
 
+  struct Replay {
+    ReplayNotice notice;
+    TimePoint time;
+  };
+
+  std::optional<LogShape> get_accepted_log() const;
   bool is_usable(const RecoveryReply& reply) const;
   RecoveryEvidence collect_evidence() const;
   void apply_decision(RecoveryDecision decision);
@@ -73,6 +82,8 @@ class Recovery {
   const PeerMonitor& peers_;
   std::map<NodeId, RecoveryReply> replies_;
   std::map<NodeId, Receipt> receipts_;      // Of `replies_`.
+  std::map<NodeId, Replay> replays_;
+  LogShape accepted_log_;  // Of the last TrustDisk.
   std::optional<std::string> wait_reason_;  // Of the last decision.
   // When each peer's link last came up, also before this core's start.
   std::map<NodeId, TimePoint> connection_times_;

@@ -81,6 +81,7 @@ class RecoveryRules {
 
   std::optional<std::string> describe_identity_problem() const;
   std::optional<std::string> describe_wait(const std::string& possible_voter_names) const;
+  std::string describe_replay_wait() const;
   std::string list_silent_members() const;
 
   const RecoveryEvidence& evidence_;
@@ -95,7 +96,7 @@ class RecoveryRules {
 RecoveryDecision RecoveryRules::make_decision() const {
   const bool is_new = is_cluster_new();
   if (is_new && !own_.is_discovering && !has_any_reply(&RecoveryReply::is_discovering) &&
-      is_formation_permitted())
+      is_formation_permitted() && !evidence_.replaying_peer)
     return Form{};
 
   // This log lacks a commit, but ends in the later term of an abandoned resumption, so no target could show
@@ -105,6 +106,8 @@ RecoveryDecision RecoveryRules::make_decision() const {
   const bool is_confirmed = is_confirmed_by_peers();
   const bool are_replies_sufficient = is_confirmed || has_all_replies();
   const bool is_growth_possible = may_have_grown();
+  // Every other way to recover assumes that no better log is about to appear.
+  if (evidence_.replaying_peer && (!is_confirmed || is_growth_possible)) return Wait{describe_replay_wait()};
   const std::string possible_voter_names = is_growth_possible ? list_unresponsive_configured_voters() : "";
   // This is meaningful only while no node can commit.
   const bool has_heard_of_later_commit = evidence_.cluster_commit_index > most_recent_.log.end.index;
@@ -115,12 +118,17 @@ RecoveryDecision RecoveryRules::make_decision() const {
   if (!is_new && is_member && are_replies_sufficient && is_membership_current)
     return CatchUp{most_recent_.log.end, !is_confirmed && may_fork_history(), is_confirmed};
 
+  if (const auto& accepted_log = evidence_.accepted_log;
+      accepted_log && is_more_recent(*accepted_log, most_recent_.log)) {
+    return Wait{fmt::format("it waits for the log that `quorate trust-disk` has named, which ends at index {}",
+                            accepted_log->end.index)};
+  }
   Wait wait{describe_wait(possible_voter_names)};
   // One skip for each outage suffices, since messages carry the term.
   const auto trust_disks = [&] {
     return TrustDisks{most_recent_.log.end, !evidence_.has_peer_skipped_terms, wait};
   };
-  if (evidence_.is_trusted_by_operator && is_member && most_recent_.log.end != LogPosition() &&
+  if (evidence_.accepted_log && is_member && most_recent_.log.end != LogPosition() &&
       has_quorum_of(DiskState::kSuspect))
     return trust_disks();
   if (!evidence_.options.trusts_disks_after_outage || !is_member || has_heard_of_later_commit ||
@@ -295,6 +303,13 @@ std::string RecoveryRules::list_unresponsive_configured_voters() const {
 
 std::string RecoveryRules::list_silent_members() const {
   return join_names(membership_, [&](const Member& member) { return find_reply(member.id) == nullptr; });
+}
+
+std::string RecoveryRules::describe_replay_wait() const {
+  const Member* member = membership_.find_member(*evidence_.replaying_peer);
+  if (member == nullptr) member = listed_.find_member(*evidence_.replaying_peer);
+  return fmt::format("it waits for {}, which is replaying a more recent log",
+                     member != nullptr ? member->config.name : "a node that its cluster file lacks");
 }
 
 // Returns why this node does not know which cluster it belongs to, if it does not.

@@ -29,7 +29,10 @@ struct RecoveryEvidence {
   bool has_heard_other_master = false;
   bool has_member_marker = false;
   bool may_predate_growth = false;
-  bool is_trusted_by_operator = false;
+
+  std::optional<LogShape> accepted_log;  // Set while an operator's TrustDisk lasts.
+  // A peer that still replays its log, and may have commits that the replies and this node lack.
+  std::optional<NodeId> replaying_peer;
 };
 
 namespace recovery_decision {

@@ -33,7 +33,11 @@ LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDir
   start_index_ = fed_index_ = state_.commit_index = checkpoint.position.index;
   state_.log = {log.get_start(), log.get_term_starts(), log.get_end()};
   if (!checkpoint.membership.empty())
-    state_.membership_batches.push_back(decode<Batch>(checkpoint.membership));
+    last_term_batch_ = state_.membership_batches.emplace_back(decode<Batch>(checkpoint.membership));
+  if (state_.log.end.term != checkpoint.position.term) {
+    const std::vector<Batch> batches = log.read_batches(state_.log.term_starts.back().index, /*max_bytes=*/0);
+    if (!batches.empty() && batches.front().kind == BatchKind::kMembership) last_term_batch_ = batches.front();
+  }
 }
 
 bool LogReplay::feed_batches() {

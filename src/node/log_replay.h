@@ -20,6 +20,8 @@ class LogReplay {
   // all, or refuses one. Throws ConfigError if changed libraries cause that, and the node has no peer.
   bool feed_batches();
 
+  // Returns a kMembership batch of the log's last term, or nullopt if the log is empty.
+  const std::optional<Batch>& get_last_term_batch() const { return last_term_batch_; }
   Index get_start_index() const { return start_index_; }
   // Without the durable state. Complete once feed_batches has returned true.
   const consensus::InitialState& get_initial_state() const { return state_; }
@@ -33,6 +35,7 @@ class LogReplay {
   Index start_index_;
   Index fed_index_;
   consensus::InitialState state_;
+  std::optional<Batch> last_term_batch_;
 };
 
 }  // namespace quorate::node

@@ -17,6 +17,9 @@ class RpcHost {
     return {rpc_, peer, std::move(options)};
   }
 
+  // Whether the link to `peer` is up, which shows that its process has run since this object's construction.
+  bool is_connected(NodeId peer);
+
   // Sends a request that needs no session. Without a reply, abandons all calls to that node.
   template <typename Body>
   std::optional<typename Body::Reply> try_call(NodeId peer, const Body& body, Duration timeout) {

@@ -35,6 +35,7 @@ class Runtime {
   bool is_idle(TimePoint now) const;
   void poll(TimePoint now);
   void continue_replay();
+  void announce_replay(TimePoint now);
   void process_engine_events();
   void expire_requests(TimePoint now);
   void sample_status(TimePoint now);
@@ -105,6 +106,7 @@ class Runtime {
   std::vector<execution::Engine::Event> replay_refusals_;
   std::map<NodeId, TimePoint> replay_connection_times_;  // See InitialState::connection_ages.
   std::once_flag replay_connection_flag_;
+  TimePoint replay_announced_at_;
   std::optional<ConsensusDriver> consensus_;
   std::optional<PageRepairer> page_repairer_;
   std::optional<Verifier> verifier_;

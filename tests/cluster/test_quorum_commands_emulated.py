@@ -1,4 +1,4 @@
-"""`bootstrap`, `trust-disk` and `force-quorum` with the cluster file of a `quorate dev` that emulates links."""
+"""The quorum commands with the cluster file of a `quorate dev` that emulates links."""
 
 from support.deployment import run_quorate
 from support.fixtures import run_cluster

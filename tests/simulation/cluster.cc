@@ -132,7 +132,7 @@ std::string Cluster::describe_nodes() {
       fmt::format("time {} ms, commit index {}\n", get_time().time_since_epoch() / 1ms, get_commit_index());
   for (const Node& node : nodes_) {
     if (!node.is_running()) {
-      text += fmt::format("  {} down\n", node.get_name());
+      text += fmt::format("  {} {}\n", node.get_name(), node.is_replaying() ? "replaying" : "down");
       continue;
     }
     const consensus::Core& core = node.get_core();

@@ -20,7 +20,7 @@ FaultInjector::FaultInjector(Cluster& cluster, bool is_tracing)
         &FaultInjector::damage_disks, &FaultInjector::degrade_node, &FaultInjector::jump_clock,
         &FaultInjector::write_checkpoints, &FaultInjector::transfer_mastership,
         &FaultInjector::shut_down_master, &FaultInjector::change_membership, &FaultInjector::replace_disk,
-        &FaultInjector::inject_divergence}) {
+        &FaultInjector::inject_divergence, &FaultInjector::slow_down_replays}) {
     if (scheduler_.draw_chance(0.6)) faults_.insert(faults_.end(), 1 + scheduler_.draw_index(4), fault);
   }
   if (scheduler_.draw_chance(0.3)) faults_.insert(faults_.end(), 3, &FaultInjector::toggle_vote);
@@ -309,6 +309,12 @@ void FaultInjector::degrade_node() {
   if (kind == 3) conditions.is_executor_stopped = true;
   if (kind == 4) conditions.is_healthy = false;
   schedule_repair([&conditions] { conditions = {.clock_offset = conditions.clock_offset}; });
+}
+
+void FaultInjector::slow_down_replays() {
+  const std::vector<Node*> nodes = draw_nodes();
+  trace_fault("slow replay", nodes);
+  for (Node* node : nodes) node->conditions.replay_time = scheduler_.draw_duration(0s, 5s);
 }
 
 void FaultInjector::jump_clock() {

@@ -42,6 +42,7 @@ class FaultInjector {
   void copy_disks();
   void damage_disks();
   void degrade_node();
+  void slow_down_replays();
   void jump_clock();
   void write_checkpoints();
   void transfer_mastership();

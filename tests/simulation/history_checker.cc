@@ -39,6 +39,12 @@ void HistoryChecker::on_discard(const std::string& node_name, std::span<const Ba
   }
 }
 
+LogPosition HistoryChecker::find_last_commit(absl::FunctionRef<bool(LogPosition)> predicate) const {
+  LogPosition end = latest_commit_;
+  while (end != LogPosition() && !predicate(end)) end = commits_.at({end.index, end.term}).previous;
+  return end;
+}
+
 bool HistoryChecker::have_diverged(LogPosition left, LogPosition right) const {
   if (left.index > right.index) std::swap(left, right);
   while (right.index > left.index) right = commits_.at({right.index, right.term}).previous;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <span>
 #include <string>
@@ -24,6 +26,8 @@ class HistoryChecker {
   bool have_diverged(LogPosition left, LogPosition right) const;
   // The last commit of the history in which a term began to commit last, in simulated time.
   LogPosition get_latest_commit() const { return latest_commit_; }
+  // Returns the last commit of that history that satisfies `predicate`, or position 0.
+  LogPosition find_last_commit(absl::FunctionRef<bool(LogPosition)> predicate) const;
   size_t get_fork_count() const { return fork_count_; }
 
  private:

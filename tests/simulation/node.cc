@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "consensus/byte_window.h"
 #include "consensus/log_shape.h"
+#include "consensus/timing.h"
 
 namespace quorate::simulation {
 namespace {
@@ -81,9 +82,15 @@ std::vector<NodeConfig> Node::make_cluster_file() const {
 }
 
 void Node::start_process() {
-  if (is_running()) return;
+  if (is_running() || (is_replaying() && scheduler_.get_time() < *replay_start_time_ + conditions.replay_time))
+    return;
   auto process = std::make_unique<Process>(*disk_);
   consensus::InitialState state = process->storage.recover_state(process->batches);
+  if (!is_replaying() && conditions.replay_time > 0s && !restart_state_ && !state.membership_batches.empty()) {
+    replay_start_time_ = scheduler_.get_time();
+    return announce_replay(consensus::make_replay_notice(state.log.end, state.membership_batches.back()));
+  }
+  replay_start_time_.reset();
 
   state.has_lost_data |= std::exchange(is_copy_detected_, false);
   state.has_installed_snapshot = restart_state_.has_value();
@@ -116,8 +123,20 @@ void Node::start_process() {
   }
 }
 
+void Node::announce_replay(const consensus::Message& notice) {
+  for (const auto& [id, peer] : environment_.nodes) {
+    if (peer != this) environment_.network.send_message(id_, id, notice);
+  }
+  scheduler_.schedule_after(consensus::kRequestInterval, [this, notice, process_count = process_count_] {
+    if (process_count != process_count_) return;
+    if (!is_paused_) start_process();
+    if (is_replaying()) announce_replay(notice);
+  });
+}
+
 void Node::kill_process() {
   process_.reset();
+  replay_start_time_.reset();
   ++process_count_;
   is_paused_ = has_recovered_ = is_recovering_again_ = false;
 }

@@ -42,6 +42,7 @@ struct NodeConditions {
   bool is_executor_stopped = false;
   bool is_healthy = true;
   Duration clock_offset{};
+  Duration replay_time{};  // From start_process to the start of the core.
   std::map<NodeId, Duration> connection_ages;  // For the next start. See consensus::InitialState.
 };
 
@@ -76,6 +77,7 @@ class Node {
   const NodeConfig& get_config() const { return config_; }
   std::string get_name() const { return config_.name + config_.peer_address.host; }  // Of the machine.
   bool is_running() const { return process_ != nullptr; }
+  bool is_replaying() const { return replay_start_time_.has_value(); }  // It does not count as running.
   bool is_paused() const { return is_paused_; }
   bool has_role(consensus::Role role) const { return is_running() && get_core().get_role() == role; }
   const consensus::Core& get_core() const;
@@ -113,6 +115,8 @@ class Node {
   // Runs `event` as run_input does, after `delay`, unless the process has ended by then.
   void schedule_input(Duration delay, Callback<consensus::Core&> event);
   std::vector<NodeConfig> make_cluster_file() const;
+  // Sends `notice` to all nodes, and repeats that until the replay ends.
+  void announce_replay(const consensus::Message& notice);
   void process_output();
   void schedule_tick();
   void schedule_flush();
@@ -146,6 +150,7 @@ class Node {
   std::unique_ptr<SimulatedFileSystem> disk_;
   std::unique_ptr<Process> process_;
   uint64_t process_count_ = 0;
+  std::optional<TimePoint> replay_start_time_;
   bool is_paused_ = false;
   bool is_copy_detected_ = false;
   std::optional<consensus::RestartState> restart_state_;  // From a snapshot's installation to the start.

@@ -3,12 +3,14 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/fork_run.h"
+#include "tests/simulation/outage_run.h"
 
 namespace quorate::simulation {
 namespace {
 
 constexpr uint64_t kSeedCount = 320;
 constexpr uint64_t kForkSeedCount = 200;
+constexpr uint64_t kOutageSeedCount = 400;
 
 TEST(RandomRunTest, KeepsThePromisesAndResumes) {
   uint64_t verdict_count = 0;
@@ -36,6 +38,14 @@ TEST(RandomRunTest, NodesKeepTheCommitsThatTheClusterHasLost) {
     alarm_count += result.alarm_count;
   }
   EXPECT_GT(alarm_count, 0);
+}
+
+TEST(RandomRunTest, OutagesLoseNoCommitOfAStartedNode) {
+  for (uint64_t seed = 0; seed < kOutageSeedCount; ++seed) {
+    const RunResult result = run_outage_simulation(seed);
+    ASSERT_FALSE(result.violation) << "replay with: simulate --outages --trace --seed " << seed << "\n"
+                                   << *result.violation;
+  }
 }
 
 TEST(RandomRunTest, SeedDeterminesTheRun) {
