@@ -74,6 +74,8 @@ class RecoveryRules {
   bool has_all_replies() const;
   bool has_quorum_of(DiskState min_state) const;
   bool have_all_voters_restarted() const;
+  bool is_blocked_by_intact_disks() const;
+  bool has_no_margin() const;
   bool may_have_grown() const;
   bool may_faults_hide_growth() const;
   bool may_fork_history() const;
@@ -106,8 +108,8 @@ RecoveryDecision RecoveryRules::make_decision() const {
   const bool is_confirmed = is_confirmed_by_peers();
   const bool are_replies_sufficient = is_confirmed || has_all_replies();
   const bool is_growth_possible = may_have_grown();
-  // Every other way to recover assumes that no better log is about to appear.
-  if (evidence_.replaying_peer && (!is_confirmed || is_growth_possible)) return Wait{describe_replay_wait()};
+  // A replay may hang, so only a recovery that could miss a commit waits for one.
+  if (evidence_.replaying_peer && (!is_confirmed || is_growth_possible || has_no_margin())) return Wait{describe_replay_wait()};
   const std::string possible_voter_names = is_growth_possible ? list_unresponsive_configured_voters() : "";
   // This is meaningful only while no node can commit.
   const bool has_heard_of_later_commit = evidence_.cluster_commit_index > most_recent_.log.end.index;
@@ -258,12 +260,23 @@ bool RecoveryRules::have_all_voters_restarted() const {
                               [&](NodeId id) { return evidence_.recovered_peers.contains(id); });
 }
 
+bool RecoveryRules::is_blocked_by_intact_disks() const {
+  return quorum_.is_blocked([&](NodeId id) { return get_disk_state(id) == DiskState::kIntact; });
+}
+
+// Whether restarted disks may count as good only because those that are known to be bad use up the fault model.
+bool RecoveryRules::has_no_margin() const {
+  return !is_blocked_by_intact_disks() && std::ranges::any_of(quorum_.get_voters(), [&](NodeId id) {
+    return get_disk_state(id) == DiskState::kSuspect;
+  });
+}
+
 // A membership that spans two sites cannot change without a disk outside the bad site, so its voters reveal
 // the next one. One within a site may be obsolete although all its voters confirm it, unless every quorum
 // that could have changed it has an intact disk.
 bool RecoveryRules::may_have_grown() const {
   return !std::ranges::all_of(most_recent_.memberships, &Membership::spans_two_sites) &&
-         !quorum_.is_blocked([&](NodeId id) { return get_disk_state(id) == DiskState::kIntact; });
+         !is_blocked_by_intact_disks();
 }
 
 // Whether the fault model allows enough bad disks to hide the addition of the cluster file's other voters. A

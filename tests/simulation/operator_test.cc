@@ -100,6 +100,66 @@ TEST_F(OperatorTest, TrustEndsTheWaitOfTwoRestartedVoters) {
   }
 }
 
+TEST_F(OperatorTest, TrustWaitsForTheAcceptedLog) {
+  for (const bool needs_snapshots : {false, true}) {
+    form_cluster();
+    cluster_->set_write_load(10ms, 8 * kKiB);
+    cluster_->run_for(500ms);
+    for (Node* node : cluster_->get_nodes(needs_snapshots ? "c1 c2" : "")) node->write_checkpoint();
+    cluster_->run_for(2s);
+    cluster_->set_write_load(0ms);
+    cluster_->run_for(200ms);
+    for (Node* node : cluster_->get_all_nodes()) node->is_checked = false;
+    const LogPosition committed = get_node("c1").get_core().get_committed();
+    get_network().options.site_bytes_per_second = 1e6;
+    cluster_->kill_processes("c1 c2");
+    wipe_and_restart("a1 a2 b1 b2");
+    cluster_->start_processes("c1 c2");
+    cluster_->run_for(2s);
+    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2"}) run_action(name, TrustDisk{{committed, {}, committed}});
+    ASSERT_TRUE(cluster_->run_until([&] { return get_node("a1").get_core().get_flushed_index() > Index(); }, 5s));
+    cluster_->isolate_nodes("c1 c2");
+    cluster_->run_for(5s);
+    get_network().heal_all_links();
+    get_network().options = {};
+    ASSERT_TRUE(cluster_->commit_write(10s)) << cluster_->describe_nodes();
+    EXPECT_EQ(cluster_->environment.history_checker.get_fork_count(), 0);
+  }
+}
+
+TEST_F(OperatorTest, LaggingSurvivorDoesNotKeepOutANodeThatWasAddedAgain) {
+  form_cluster();
+  for (Node* node : cluster_->get_all_nodes()) node->is_checked = false;
+  cluster_->kill_processes("a1 a2 b1 b2");
+  cluster_->run_for(2s);
+  ASSERT_EQ(run_action("c1", ForceQuorum{{"c1", "c2"}}), std::nullopt);
+  expect_convergence();
+  set_votes("c2", /*is_voter=*/false);
+  cluster_->cut_links("c1", "c2");
+  cluster_->start_processes("a1");
+  cluster_->run_for(1s);
+  ASSERT_TRUE(get_node("a1").get_core().get_alarm());
+  change_membership(consensus::AddNode{get_node("a1").get_config()});
+  EXPECT_TRUE(cluster_->run_until([&] { return count_voters() == 2; }, 5s)) << cluster_->describe_nodes();
+}
+
+TEST_F(OperatorTest, LaterOfTwoForcedQuorumsPrevails) {
+  form_cluster();
+  for (Node* node : cluster_->get_all_nodes()) node->is_checked = false;
+  cluster_->kill_processes("b1 b2");
+  cluster_->isolate_nodes("c1 c2");
+  cluster_->run_for(3s);
+  ASSERT_EQ(run_action("c1", ForceQuorum{{"c1", "c2"}}), std::nullopt);
+  cluster_->run_for(3s);
+  ASSERT_EQ(run_action("a1", ForceQuorum{{"a1", "a2"}}), std::nullopt);
+  cluster_->run_for(3s);
+  get_network().heal_all_links();
+  restart_processes("c1 c2");  // They then contact the nodes of their cluster file.
+  cluster_->run_for(3s);
+  for (const Node* node : cluster_->get_nodes("a1 a2 c1 c2"))
+    EXPECT_EQ(node->get_core().get_alarm().has_value(), node->get_config().site == "c") << node->get_name();
+}
+
 TEST_F(OperatorTest, TrustNeedsTheRepliesOfAQuorum) {
   form_cluster();
   cluster_->kill_processes("b2 c1 c2");

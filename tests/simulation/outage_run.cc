@@ -84,6 +84,7 @@ class OutageRun {
     std::array<Fate, 3> fates{};
     const char spared_site = draw_site();
     for (Fate& fate : fates) fate = static_cast<Fate>(scheduler_.draw_index(kWiped + 1));
+    if (scheduler_.draw_chance(0.4)) fates.fill(fates.front());
     fates.at(spared_site - 'a') = kRestarted;
     // Two sites of old copies can confirm each other.
     if (std::ranges::count(fates, kRolledBack) > 1) *std::ranges::find(fates, kRolledBack) = kRestarted;
@@ -110,6 +111,7 @@ class OutageRun {
     });
     cluster_.run_for(std::max<Duration>(cluster_.environment.network.get_disorder_end() - cluster_.get_time(), 1s));
     cluster_.environment.network.options.disorder_probability = 0;
+    if (scheduler_.draw_chance(0.5)) cluster_.environment.network.options.site_bytes_per_second = 500e3;
     const double slow_probability = scheduler_.draw_chance(0.6) ? 0.5 : 0;
     for (Node* node : started_nodes) start_after_replay(*node, slow_probability);
     return expected;

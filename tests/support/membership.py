@@ -58,6 +58,22 @@ def replace_machine(deployment: Deployment, node: Node) -> None:
     shutil.rmtree(node.data_directory)
 
 
+def save_volume(deployment: Deployment, node: Node, image: Path) -> Path:
+    """Restarts the running node, and copies its data directory to image in between."""
+    deployment.stop_node(node)
+    shutil.copytree(node.data_directory, image)
+    deployment.start_node(node)
+    return image
+
+
+def roll_back_volume(deployment: Deployment, node: Node, image: Path) -> None:
+    """Kills node, and moves image in place of its data directory. A volume keeps its inode numbers."""
+    deployment.kill_node(node)
+    (node.data_directory / "lock").replace(image / "lock")
+    shutil.rmtree(node.data_directory)
+    image.rename(node.data_directory)
+
+
 def add_nodes(deployment: Deployment, addition: Deployment) -> None:
     """Adds the nodes of addition to the running deployment, whose cluster file stays as it is."""
     share_secret(deployment, addition)
