@@ -134,6 +134,7 @@ TEST_F(OperatorTest, LaggingSurvivorDoesNotKeepOutANodeThatWasAddedAgain) {
   cluster_->run_for(2s);
   ASSERT_EQ(run_action("c1", ForceQuorum{{"c1", "c2"}}), std::nullopt);
   expect_convergence();
+  commit_writes(1);
   set_votes("c2", /*is_voter=*/false);
   cluster_->cut_links("c1", "c2");
   cluster_->start_processes("a1");
