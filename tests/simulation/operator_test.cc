@@ -101,30 +101,25 @@ TEST_F(OperatorTest, TrustEndsTheWaitOfTwoRestartedVoters) {
 }
 
 TEST_F(OperatorTest, TrustWaitsForTheAcceptedLog) {
-  for (const bool needs_snapshots : {false, true}) {
-    form_cluster();
-    cluster_->set_write_load(10ms, 8 * kKiB);
-    cluster_->run_for(500ms);
-    for (Node* node : cluster_->get_nodes(needs_snapshots ? "c1 c2" : "")) node->write_checkpoint();
-    cluster_->run_for(2s);
-    cluster_->set_write_load(0ms);
-    cluster_->run_for(200ms);
-    for (Node* node : cluster_->get_all_nodes()) node->is_checked = false;
-    const LogPosition committed = get_node("c1").get_core().get_committed();
-    get_network().options.site_bytes_per_second = 1e6;
-    cluster_->kill_processes("c1 c2");
-    wipe_and_restart("a1 a2 b1 b2");
-    cluster_->start_processes("c1 c2");
-    cluster_->run_for(2s);
-    for (const char* name : {"a1", "a2", "b1", "b2", "c1", "c2"}) run_action(name, TrustDisk{{committed, {}, committed}});
-    ASSERT_TRUE(cluster_->run_until([&] { return get_node("a1").get_core().get_flushed_index() > Index(); }, 5s));
-    cluster_->isolate_nodes("c1 c2");
-    cluster_->run_for(5s);
-    get_network().heal_all_links();
-    get_network().options = {};
-    ASSERT_TRUE(cluster_->commit_write(10s)) << cluster_->describe_nodes();
-    EXPECT_EQ(cluster_->environment.history_checker.get_fork_count(), 0);
-  }
+  form_cluster();
+  cluster_->set_write_load(10ms, 8 * kKiB);
+  cluster_->run_for(1s);
+  cluster_->set_write_load(0ms);
+  cluster_->run_for(200ms);
+  for (Node* node : cluster_->get_all_nodes()) node->is_checked = false;
+  const LogPosition committed = get_node("c1").get_core().get_committed();
+  cluster_->environment.options.max_append_bytes = 1;
+  cluster_->kill_processes("c1 c2");
+  wipe_and_restart("a1 a2 b1 b2");
+  cluster_->start_processes("c1 c2");
+  cluster_->run_for(2s);
+  for (const char* name : {"a1", "a2", "b1", "b2"}) run_action(name, TrustDisk{{committed, {}, committed}});
+  ASSERT_TRUE(cluster_->run_until([&] { return get_node("a1").get_core().get_flushed_index() > Index{9}; }, 5s));
+  cluster_->isolate_nodes("c1 c2");
+  expect_wait("a1", fmt::format("ends at index {}", committed.index));
+  get_network().heal_all_links();
+  ASSERT_TRUE(cluster_->commit_write(10s)) << cluster_->describe_nodes();
+  EXPECT_EQ(cluster_->environment.history_checker.get_fork_count(), 0);
 }
 
 TEST_F(OperatorTest, LaggingSurvivorDoesNotKeepOutANodeThatWasAddedAgain) {
