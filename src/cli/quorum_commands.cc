@@ -73,8 +73,8 @@ class OperatorClient {
     return replies;
   }
 
-  // Asks silent nodes `round_count` times, and until the timeout if their links are up: such a node is not lost.
-  // Throws after that timeout, or if no node answers.
+  // Asks silent nodes `round_count` times, and until the timeout if their links are up: such a node is not
+  // lost. Throws after that timeout, or if no node answers.
   Replies inspect_nodes(int round_count) {
     const TimePoint deadline = Clock::now() + timeout_;
     for (int round = 1;; ++round) {
@@ -85,14 +85,16 @@ class OperatorClient {
       std::erase_if(names, [&](const std::string& name) { return !client_.is_connected(name); });
       if (replies.empty() && (names.empty() || round >= kConfirmingRoundCount)) {
         throw std::runtime_error(
-            "no node of the cluster file answers on its peer_address; a node answers once it has replayed its log");
+            "no node of the cluster file answers on its peer_address; a node answers once it has replayed "
+            "its log");
       }
       if (names.empty() && round >= round_count) return replies;
       if (!names.empty() && Clock::now() >= deadline) {
-        throw std::runtime_error(fmt::format(
-            "nothing has changed: {} run but do not answer, as during the replay of a log; repeat the command "
-            "later, or stop those nodes to go on without them",
-            fmt::join(names, ", ")));
+        throw std::runtime_error(
+            fmt::format("nothing has changed: {} run but do not answer, as during the replay of a log; "
+                        "repeat the command "
+                        "later, or stop those nodes to go on without them",
+                        fmt::join(names, ", ")));
       }
       std::this_thread::sleep_for(kPollInterval);
     }
@@ -153,7 +155,8 @@ void trust_disks(const QuorumOptions& options) {
     return !reply.state.is_recovered && !reply.state.has_conflicting_commit && reply.wait_reason;
   });
   std::erase_if(names, [&](const std::string& name) {
-    const consensus::Member* member = survivors.best->memberships.back().find_member(replies.at(name).node_id);
+    const consensus::Member* member =
+        survivors.best->memberships.back().find_member(replies.at(name).node_id);
     return member == nullptr || !member->is_voter() ||
            (!options.node_name.empty() && name != options.node_name);
   });

@@ -486,7 +486,8 @@ OperatorReply Core::run_operator_action(const OperatorAction& action) {
                  [&](const TrustDisk& trust) { recovery.trust_disk(trust.accepted_log); },
                  [&](const ForceQuorum& force) { refusal = components_->force_quorum(force); }},
       action);
-  return {std::move(refusal), recovery.make_reply(), get_master().has_value(), get_wait_reason(), components_->context.self};
+  return {std::move(refusal), recovery.make_reply(), get_master().has_value(), get_wait_reason(),
+          components_->context.self};
 }
 
 void Core::prepare_shutdown() {

@@ -61,8 +61,8 @@ void HistoryGuard::on_replay_notice(const ReplayNotice& notice) {
     record_expulsion(true, notice.resumptions, notice.membership_position.index);
 }
 
-// A peer that lags may not know that this node has been added again, so the peer that knows the most decides. At
-// the same commit index, a peer that takes this node for a member has the further batch that adds it.
+// A peer that lags may not know that this node has been added again, so the peer that knows the most decides.
+// At the same commit index, a peer that takes this node for a member has the further batch that adds it.
 void HistoryGuard::record_expulsion(bool is_expelled, std::span<const Resumption> resumptions, Index index) {
   const std::pair version(*find_exclusive_force_time_ms(resumptions, {}), index);
   if (version < expulsion_version_ || (version == expulsion_version_ && is_expelled)) return;

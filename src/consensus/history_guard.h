@@ -35,7 +35,8 @@ class HistoryGuard {
   std::map<NodeId, Incarnation> conflicting_peers_;
   bool is_membership_superseded_ = false;
   bool is_expelled_ = false;
-  // What the node that last decided `is_expelled_` knew: the time of the forced quorum, and an index of its log.
+  // What the node that last decided `is_expelled_` knew: the time of the forced quorum, and an index of its
+  // log.
   std::pair<uint64_t, Index> expulsion_version_;
 };
 

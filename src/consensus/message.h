@@ -92,8 +92,9 @@ struct RecoveryReply {
   History get_history() const { return {log.start, resumptions}; }
 };
 
-// A node sends this while it replays its log at its start, so that its peers do not count it as lost. It has no
-// core yet, so the header has only a cluster ID. The notice can delay or stop its receiver, but confirms nothing.
+// A node sends this while it replays its log at its start, so that its peers do not count it as lost. It has
+// no core yet, so the header has only a cluster ID. The notice can delay or stop its receiver, but confirms
+// nothing.
 struct ReplayNotice {
   LogPosition log_end;
   // Of a membership batch in the log's last term. That batch need not be the last, nor have committed.

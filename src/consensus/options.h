@@ -57,7 +57,7 @@ struct RestartState {
   std::optional<LogPosition> recovery_target;  // Set if the peers' replies had sufficed.
   Index commit_index;                          // The node serves no state older than this.
   bool needs_read_index = false;               // See Context.
-  std::optional<LogShape> accepted_log;  // Set while an operator's TrustDisk lasts.
+  std::optional<LogShape> accepted_log;        // Set while an operator's TrustDisk lasts.
 };
 
 // What the driver found on disk. It has flushed and executed the whole log, or else calls

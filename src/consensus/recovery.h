@@ -81,9 +81,9 @@ class Recovery {
   Context& context_;
   const PeerMonitor& peers_;
   std::map<NodeId, RecoveryReply> replies_;
-  std::map<NodeId, Receipt> receipts_;      // Of `replies_`.
+  std::map<NodeId, Receipt> receipts_;  // Of `replies_`.
   std::map<NodeId, Replay> replays_;
-  LogShape accepted_log_;  // Of the last TrustDisk.
+  LogShape accepted_log_;                   // Of the last TrustDisk.
   std::optional<std::string> wait_reason_;  // Of the last decision.
   // When each peer's link last came up, also before this core's start.
   std::map<NodeId, TimePoint> connection_times_;

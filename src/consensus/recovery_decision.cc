@@ -109,7 +109,8 @@ RecoveryDecision RecoveryRules::make_decision() const {
   const bool are_replies_sufficient = is_confirmed || has_all_replies();
   const bool is_growth_possible = may_have_grown();
   // A replay may hang, so only a recovery that could miss a commit waits for one.
-  if (evidence_.replaying_peer && (!is_confirmed || is_growth_possible || has_no_margin())) return Wait{describe_replay_wait()};
+  if (evidence_.replaying_peer && (!is_confirmed || is_growth_possible || has_no_margin()))
+    return Wait{describe_replay_wait()};
   const std::string possible_voter_names = is_growth_possible ? list_unresponsive_configured_voters() : "";
   // This is meaningful only while no node can commit.
   const bool has_heard_of_later_commit = evidence_.cluster_commit_index > most_recent_.log.end.index;
@@ -122,8 +123,9 @@ RecoveryDecision RecoveryRules::make_decision() const {
 
   if (const auto& accepted_log = evidence_.accepted_log;
       accepted_log && is_more_recent(*accepted_log, most_recent_.log)) {
-    return Wait{fmt::format("it waits for the log that `quorate trust-disk` has named, which ends at index {}",
-                            accepted_log->end.index)};
+    return Wait{
+        fmt::format("it waits for the log that `quorate trust-disk` has named, which ends at index {}",
+                    accepted_log->end.index)};
   }
   Wait wait{describe_wait(possible_voter_names)};
   // One skip for each outage suffices, since messages carry the term.
@@ -264,7 +266,8 @@ bool RecoveryRules::is_blocked_by_intact_disks() const {
   return quorum_.is_blocked([&](NodeId id) { return get_disk_state(id) == DiskState::kIntact; });
 }
 
-// Whether restarted disks may count as good only because those that are known to be bad use up the fault model.
+// Whether restarted disks may count as good only because those that are known to be bad use up the fault
+// model.
 bool RecoveryRules::has_no_margin() const {
   return !is_blocked_by_intact_disks() && std::ranges::any_of(quorum_.get_voters(), [&](NodeId id) {
     return get_disk_state(id) == DiskState::kSuspect;

@@ -36,7 +36,8 @@ LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDir
     last_term_batch_ = state_.membership_batches.emplace_back(decode<Batch>(checkpoint.membership));
   if (state_.log.end.term != checkpoint.position.term) {
     const std::vector<Batch> batches = log.read_batches(state_.log.term_starts.back().index, /*max_bytes=*/0);
-    if (!batches.empty() && batches.front().kind == BatchKind::kMembership) last_term_batch_ = batches.front();
+    if (!batches.empty() && batches.front().kind == BatchKind::kMembership)
+      last_term_batch_ = batches.front();
   }
 }
 

@@ -65,11 +65,13 @@ int main(int argc, char** argv) {
   app.add_option("--phases", options.phase_count, "Number of phases of lasting faults in each run");
   app.add_flag("--trace", options.is_tracing, "Print each fault and the nodes' state before it");
   app.add_flag("--forks", runs_forks, "Resume from old copies of disks, and check the conflicting commits");
-  app.add_flag("--outages", runs_outages, "Resume after outages with long replays, and use the quorum commands")
+  app.add_flag("--outages", runs_outages,
+               "Resume after outages with long replays, and use the quorum commands")
       ->excludes("--forks");
   CLI11_PARSE(app, argc, argv);
-  const auto run_simulation =
-      runs_forks ? quorate::simulation::run_fork_simulation : runs_outages ? quorate::simulation::run_outage_simulation : quorate::simulation::run_random_simulation;
+  const auto run_simulation = runs_forks     ? quorate::simulation::run_fork_simulation
+                              : runs_outages ? quorate::simulation::run_outage_simulation
+                                             : quorate::simulation::run_random_simulation;
   std::signal(SIGABRT, report_abort);
 
   Totals totals;

@@ -82,11 +82,13 @@ std::vector<NodeConfig> Node::make_cluster_file() const {
 }
 
 void Node::start_process() {
-  if (is_running() || (is_replaying() && scheduler_.get_time() < *replay_start_time_ + conditions.replay_time))
+  if (is_running() ||
+      (is_replaying() && scheduler_.get_time() < *replay_start_time_ + conditions.replay_time))
     return;
   auto process = std::make_unique<Process>(*disk_);
   consensus::InitialState state = process->storage.recover_state(process->batches);
-  if (!is_replaying() && conditions.replay_time > 0s && !restart_state_ && !state.membership_batches.empty()) {
+  if (!is_replaying() && conditions.replay_time > 0s && !restart_state_ &&
+      !state.membership_batches.empty()) {
     replay_start_time_ = scheduler_.get_time();
     return announce_replay(consensus::make_replay_notice(state.log.end, state.membership_batches.back()));
   }

@@ -42,7 +42,7 @@ struct NodeConditions {
   bool is_executor_stopped = false;
   bool is_healthy = true;
   Duration clock_offset{};
-  Duration replay_time{};  // From start_process to the start of the core.
+  Duration replay_time{};                      // From start_process to the start of the core.
   std::map<NodeId, Duration> connection_ages;  // For the next start. See consensus::InitialState.
 };
 

@@ -32,8 +32,8 @@ class OutageRun {
     const LogPosition committed = cluster_.find_master()->get_core().get_committed();
     if (committed.index < expected.index ||
         cluster_.environment.history_checker.have_diverged(expected, committed)) {
-      throw PromiseViolation(fmt::format("the cluster resumed without index {}, which a started node held",
-                                         expected.index));
+      throw PromiseViolation(
+          fmt::format("the cluster resumed without index {}, which a started node held", expected.index));
     }
     if (survivor_names_.empty()) return;
     disturb_forced_quorum();
@@ -41,7 +41,9 @@ class OutageRun {
   }
 
  private:
-  bool is_survivor(const Node& node) const { return std::ranges::count(survivor_names_, node.get_name()) > 0; }
+  bool is_survivor(const Node& node) const {
+    return std::ranges::count(survivor_names_, node.get_name()) > 0;
+  }
   char draw_site() { return static_cast<char>('a' + scheduler_.draw_index(3)); }
   static bool is_in_site(const Node& node, char site) { return node.get_config().site.front() == site; }
 
@@ -109,7 +111,8 @@ class OutageRun {
     const LogPosition expected = cluster_.environment.history_checker.find_last_commit([&](LogPosition end) {
       return std::ranges::any_of(intact_nodes, [&](const Node* node) { return node->has_flushed(end); });
     });
-    cluster_.run_for(std::max<Duration>(cluster_.environment.network.get_disorder_end() - cluster_.get_time(), 1s));
+    cluster_.run_for(
+        std::max<Duration>(cluster_.environment.network.get_disorder_end() - cluster_.get_time(), 1s));
     cluster_.environment.network.options.disorder_probability = 0;
     if (scheduler_.draw_chance(0.5)) cluster_.environment.network.options.site_bytes_per_second = 500e3;
     const double slow_probability = scheduler_.draw_chance(0.6) ? 0.5 : 0;
@@ -136,7 +139,8 @@ class OutageRun {
     const TimePoint deadline = cluster_.get_time() + kResumeTimeout;
     for (Duration timeout = scheduler_.draw_duration(1s, 12s);
          !cluster_.run_until([&] { return has_resumed(); }, timeout); timeout = kOperatorInterval) {
-      if (cluster_.get_time() > deadline) throw PromiseViolation("no progress after trust-disk and force-quorum");
+      if (cluster_.get_time() > deadline)
+        throw PromiseViolation("no progress after trust-disk and force-quorum");
       if (!permit_ && survivor_names_.empty()) start_command();
       for (Node* node : nodes_) {
         if (permit_ && is_reachable(*node)) run_action(*node, *permit_);
@@ -149,12 +153,14 @@ class OutageRun {
     for (Node* node : nodes_) {
       if (is_reachable(*node)) replies[node->get_name()] = run_action(*node, consensus::InspectNode{});
     }
-    if (std::ranges::all_of(replies, [](const auto& entry) { return entry.second.state.log.end == LogPosition(); }))
+    if (std::ranges::all_of(replies,
+                            [](const auto& entry) { return entry.second.state.log.end == LogPosition(); }))
       return;
     const consensus::Survivors survivors(replies);
     if (!survivors.form_quorum()) {
       trace_step("force-quorum on " + survivors.best_name);
-      if (!run_action(cluster_.get_node(survivors.best_name), consensus::ForceQuorum{survivors.names}).refusal)
+      if (!run_action(cluster_.get_node(survivors.best_name), consensus::ForceQuorum{survivors.names})
+               .refusal)
         survivor_names_ = survivors.names;
       return;
     }
@@ -228,7 +234,8 @@ class OutageRun {
       });
     };
     if (cluster_.run_until([&] { return find_serving_node() != nodes_.end(); }, 2s))
-      throw PromiseViolation((*find_serving_node())->get_name() + ": serves, although it reaches the survivors");
+      throw PromiseViolation((*find_serving_node())->get_name() +
+                             ": serves, although it reaches the survivors");
   }
 
   Cluster& cluster_;
