@@ -7,7 +7,7 @@ import pytest
 from support.cluster import Cluster
 from support.disk_faults import DiskFaults
 from support.membership import (add_nodes, allow_single_site, roll_back_volume, save_volume, share_secret,
-                                split_tables, wait_for_reason)
+                                split_tables, trust_disks_after_outage, wait_for_reason)
 from support.waiting import wait_until
 
 CONSENT = "--accept-data-loss"
@@ -50,7 +50,7 @@ def check_rows(nodes):
 
 def test_restarted_voters_wait_for_the_replay_of_a_more_recent_log(deploy, tmp_path):
     deployment = deploy("a1", "b1", "c1")
-    deployment.config_file.write_text("trust_disks_after_outage = true\n" + deployment.config_file.read_text())
+    trust_disks_after_outage(deployment)
     a1, b1, c1 = deployment.nodes
     create_table(deployment)
     image = save_volume(deployment, b1, tmp_path / "image")
@@ -94,7 +94,8 @@ def test_force_quorum_counts_no_replacement_at_another_address(deploy):
     for node in deployment.nodes[:2]:
         deployment.kill_node(node)
     share_secret(deployment, replacements)
-    replacements.config_file.write_text("".join(split_tables(replacements)[:3] + split_tables(deployment)[3:]))
+    tables = split_tables(replacements)[:3] + split_tables(deployment)[3:]
+    replacements.config_file.write_text("".join(tables))
     for node in replacements.nodes[:2]:
         replacements.start_node(node)
         wait_for_reason(node, "waits")
@@ -106,7 +107,7 @@ def test_force_quorum_counts_no_replacement_at_another_address(deploy):
 @pytest.mark.parametrize("is_survivor_replaying", [False, True])
 def test_removed_nodes_stop_although_they_do_not_know_the_master(deploy, tmp_path, is_survivor_replaying):
     deployment, addition = deploy("a1", "b1", "c1"), deploy("d1", "e1")
-    deployment.config_file.write_text("trust_disks_after_outage = true\n" + deployment.config_file.read_text())
+    trust_disks_after_outage(deployment)
     allow_single_site(deployment)
     *removed_nodes, survivor = deployment.nodes
     create_table(deployment)

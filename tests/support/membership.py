@@ -23,6 +23,11 @@ def allow_single_site(deployment: Deployment) -> None:
     deployment.config_file.write_text(text.replace("allow_single_site = false", "allow_single_site = true"))
 
 
+def trust_disks_after_outage(deployment: Deployment) -> None:
+    text = deployment.config_file.read_text()
+    deployment.config_file.write_text(f"trust_disks_after_outage = true\n{text}")
+
+
 def restart_followers_after_removal(deployment: Deployment) -> list[Node]:
     """Starts deployment, and removes its last node, which stays in the file. Returns the followers."""
     allow_single_site(deployment)
