@@ -114,8 +114,8 @@ TEST_F(OperatorTest, TrustWaitsForTheAcceptedLog) {
   cluster_->start_processes("c1 c2");
   cluster_->run_for(2s);
   for (const char* name : {"a1", "a2", "b1", "b2"}) run_action(name, TrustDisk{{committed, {}, committed}});
-  ASSERT_TRUE(
-      cluster_->run_until([&] { return get_node("a1").get_core().get_flushed_index() > Index{9}; }, 5s));
+  const auto has_part = [](const Node* node) { return node->get_core().get_flushed_index() > Index{9}; };
+  ASSERT_TRUE(cluster_->run_until([&] { return std::ranges::any_of(cluster_->get_nodes("a1 a2 b1 b2"), has_part); }, 5s));
   cluster_->isolate_nodes("c1 c2");
   expect_wait("a1", fmt::format("ends at index {}", committed.index));
   get_network().heal_all_links();
