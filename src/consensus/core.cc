@@ -264,6 +264,8 @@ std::optional<std::string> Core::Components::force_quorum(const ForceQuorum& act
   if (has_requested_snapshot || log.get_refusal() || log.is_closed())
     return "it waits for a snapshot, cannot execute its log or is stopping; restart it, or stop it to use "
            "another node";
+  if (recovery.make_reply().is_discovering)
+    return "it has just started, and may not have heard from all its peers";
   if (hears_of_better_log(action))
     return "it hears from a node that has a more recent log, and has not answered this command";
   context.output.actions.emplace_back(Alarm{fmt::format(

@@ -108,14 +108,15 @@ TEST_F(OperatorTest, TrustWaitsForTheAcceptedLog) {
   cluster_->run_for(200ms);
   for (Node* node : cluster_->get_all_nodes()) node->is_checked = false;
   const LogPosition committed = get_node("c1").get_core().get_committed();
-  cluster_->environment.options.max_append_bytes = 1;
+  cluster_->environment.options.max_unvoted_bytes = 32 * kKiB;
   cluster_->kill_processes("c1 c2");
   wipe_and_restart("a1 a2 b1 b2");
   cluster_->start_processes("c1 c2");
   cluster_->run_for(2s);
   for (const char* name : {"a1", "a2", "b1", "b2"}) run_action(name, TrustDisk{{committed, {}, committed}});
   const auto has_part = [](const Node* node) { return node->get_core().get_flushed_index() > Index{9}; };
-  ASSERT_TRUE(cluster_->run_until([&] { return std::ranges::any_of(cluster_->get_nodes("a1 a2 b1 b2"), has_part); }, 5s));
+  ASSERT_TRUE(cluster_->run_until(
+      [&] { return std::ranges::any_of(cluster_->get_nodes("a1 a2 b1 b2"), has_part); }, 5s));
   cluster_->isolate_nodes("c1 c2");
   expect_wait("a1", fmt::format("ends at index {}", committed.index));
   get_network().heal_all_links();
