@@ -5,11 +5,10 @@
 #include <absl/strings/str_split.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
-#include <unicode/unistr.h>
-#include <unicode/usprep.h>
 
 #include "base/check.h"
 #include "base/derived_keys.h"
+#include "pgwire/auth/sasl_prep.h"
 #include "pgwire/errors.h"
 
 namespace quorate::pgwire {
@@ -32,21 +31,6 @@ std::string compute_hash(std::string_view message) {
   std::string hash(kKeyBytes, '\0');
   SHA256(get_bytes(message), message.size(), get_writable_bytes(hash));
   return hash;
-}
-
-// Applies SASLprep. Clients use a password that it rejects unchanged, as PostgreSQL does.
-std::string normalize_password(std::string_view password) {
-  constexpr int32_t kMaxNormalizationGrowth = 18;
-  UErrorCode status = U_ZERO_ERROR;
-  const icu::LocalUStringPrepProfilePointer profile(usprep_openByType(USPREP_RFC4013_SASLPREP, &status));
-  const auto input = icu::UnicodeString::fromUTF8(password);
-  std::u16string output(static_cast<size_t>(input.length()) * kMaxNormalizationGrowth, u'\0');
-  const int32_t length =
-      usprep_prepare(profile.getAlias(), input.getBuffer(), input.length(), output.data(),
-                     static_cast<int32_t>(output.size()), USPREP_DEFAULT, nullptr, &status);
-  if (U_FAILURE(status) || length == 0) return std::string(password);
-  std::string normalized;
-  return icu::UnicodeString(output.data(), length).toUTF8String(normalized);
 }
 
 [[noreturn]] void throw_malformed(std::string_view cause) {
