@@ -74,6 +74,7 @@ void add_types(const CatalogContext& context, SystemRows& rows) {
                      {"typname", domain.name.name},
                      {"typnamespace", context.catalog.get_schema_oid(domain.name)},
                      {"typowner", get_owner_oid(domain.entry)},
+                     {"typacl", format_object_acl(domain.entry, context.catalog.get_users())},
                      {"typtype", 'd'},
                      {"typelem", 0},
                      {"typarray", 0},
@@ -86,7 +87,10 @@ void add_types(const CatalogContext& context, SystemRows& rows) {
   }
   for (const CatalogEnum& type : context.catalog.get_enums()) {
     add_type(context, static_cast<Type>(type.entry.oid), rows);
-    rows.set_fields({{"typnamespace", type.schema_oid}, {"typtype", 'e'}});
+    rows.set_fields({{"typnamespace", type.schema_oid},
+                     {"typowner", get_owner_oid(type.entry)},
+                     {"typacl", format_object_acl(type.entry, context.catalog.get_users())},
+                     {"typtype", 'e'}});
     add_type(context, get_array_type(static_cast<Type>(type.entry.oid)), rows);
     rows.set_fields({{"typnamespace", type.schema_oid}});
   }
@@ -252,14 +256,16 @@ void add_memberships(const CatalogContext& context, SystemRows& rows) {
 void add_default_privileges(const CatalogContext& context, SystemRows& rows) {
   for (const CatalogEntry& entry : context.catalog.list_entries(ObjectKind::kDefaultPrivileges)) {
     std::map<int64_t, Privileges> grants = list_grants(entry);
-    if (grants.empty()) continue;
+    if (grants.empty() && !entry.name.empty()) continue;
     const auto kind = static_cast<ObjectKind>(entry.number);
     // One for all schemas replaces the built-in defaults, and one for a schema adds to them.
     if (entry.name.empty()) {
       CatalogEntry object{.kind = kind,
                           .properties = {{property::kOwner, std::to_string(get_owner_oid(entry))}}};
+      const std::map<int64_t, Privileges> built_in_grants = list_grants(object);
       copy_privileges(entry, object);
       grants = list_grants(object);
+      if (grants == built_in_grants) continue;
     }
     rows.add_row({{"oid", entry.oid},
                   {"defaclrole", get_owner_oid(entry)},
@@ -272,13 +278,36 @@ void add_default_privileges(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
-// pg_dump compares the privileges of the schema public with these.
+// pg_dump revokes what an object has initially and no longer. So these rows have the defaults of the schema
+// public, and what users had from their roles before a REVOKE.
 void add_initial_privileges(const CatalogContext& context, SystemRows& rows) {
-  rows.add_row({{"objoid", kPublicSchemaOid},
-                {"classoid", find_system_table("", "pg_namespace")->oid},
-                {"privtype", 'i'},
-                {"initprivs", format_acl(list_grants({kPublicSchemaOid, ObjectKind::kSchema}), kAdminOid,
-                                         context.catalog.get_users())}});
+  using enum ObjectKind;
+  const std::vector<CatalogEntry>& users = context.catalog.get_users();
+  const auto add_object = [&](const CatalogEntry& object, std::string_view catalog_table) {
+    std::map<int64_t, Privileges> grants = list_revocations(object);
+    std::erase_if(grants, [&](const auto& revocation) {
+      const auto user = std::ranges::find(users, revocation.first, &CatalogEntry::oid);
+      return user == users.end() || user->has_property(property::kGrantsOnly);
+    });
+    if (grants.empty() && object.oid != kPublicSchemaOid) return;
+    const int64_t owner_oid = get_owner_oid(object);
+    for (const auto& [oid, privileges] :
+         list_grants({.oid = object.oid,
+                      .kind = object.kind,
+                      .properties = {{property::kOwner, std::to_string(owner_oid)}}}))
+      grants[oid] = privileges;
+    rows.add_row({{"objoid", object.oid},
+                  {"classoid", find_system_table("", catalog_table)->oid},
+                  {"privtype", 'i'},
+                  {"initprivs", format_acl(grants, owner_oid, users)}});
+  };
+  for (const CatalogEntry& schema : context.catalog.get_schemas()) add_object(schema, "pg_namespace");
+  for (const auto& [kind, catalog_table] :
+       {std::pair(kTable, "pg_class"), std::pair(kView, "pg_class"), std::pair(kSequence, "pg_class"),
+        std::pair(kProcedure, "pg_proc"), std::pair(kFunction, "pg_proc"), std::pair(kEnum, "pg_type"),
+        std::pair(kDomain, "pg_type")}) {
+    for (const CatalogEntry& object : context.catalog.list_entries(kind)) add_object(object, catalog_table);
+  }
 }
 
 void add_databases(const CatalogContext& context, SystemRows& rows) {

@@ -39,7 +39,8 @@ void change_property(CatalogEntry& entry, std::string_view prefix, int64_t oid, 
 // As in PostgreSQL.
 Privileges get_public_defaults(const CatalogEntry& object) {
   if (object.kind == ObjectKind::kProcedure || object.kind == ObjectKind::kFunction) return kExecute;
-  return object.kind == ObjectKind::kEnum || object.oid == kPublicSchemaOid ? Privileges{kUsage} : 0;
+  const bool is_type = object.kind == ObjectKind::kEnum || object.kind == ObjectKind::kDomain;
+  return is_type || object.oid == kPublicSchemaOid ? Privileges{kUsage} : 0;
 }
 
 std::string format_acl_name(std::span<const CatalogEntry> users, int64_t oid) {
@@ -114,16 +115,31 @@ void grant_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges priv
   change_property(object, kRevocationPrefix, grantee_oid, 0, privileges);
 }
 
-void revoke_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges privileges,
-                       bool overrides_role) {
+void remove_grant(CatalogEntry& object, int64_t grantee_oid, Privileges privileges) {
   change_property(object, kGrantPrefix, grantee_oid, 0, privileges);
-  if (overrides_role || grantee_oid == kPublicGranteeOid || grantee_oid == get_owner_oid(object))
-    change_property(object, kRevocationPrefix, grantee_oid, privileges, 0);
+}
+
+void revoke_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges privileges) {
+  remove_grant(object, grantee_oid, privileges);
+  change_property(object, kRevocationPrefix, grantee_oid, privileges, 0);
+}
+
+void transfer_privileges(CatalogEntry& object, int64_t old_owner_oid, int64_t new_owner_oid) {
+  std::map<int64_t, Privileges> grants = list_grants(object);
+  const Privileges privileges = grants[old_owner_oid] | grants[new_owner_oid];
+  object.properties.erase(make_key(kGrantPrefix, old_owner_oid));
+  if (new_owner_oid == kAdminOid) return;
+  if (object.kind == ObjectKind::kColumn) return grant_privileges(object, new_owner_oid, privileges);
+  change_property(object, kRevocationPrefix, new_owner_oid, get_all_privileges(object.kind), privileges);
+}
+
+std::map<int64_t, Privileges> list_revocations(const CatalogEntry& object) {
+  return read_properties(object, kRevocationPrefix);
 }
 
 void copy_privileges(const CatalogEntry& defaults, CatalogEntry& object) {
   for (const auto& [oid, privileges] : read_properties(defaults, kRevocationPrefix))
-    revoke_privileges(object, oid, privileges, /*overrides_role=*/true);
+    revoke_privileges(object, oid, privileges);
   for (const auto& [oid, privileges] : read_properties(defaults, kGrantPrefix))
     grant_privileges(object, oid, privileges);
 }

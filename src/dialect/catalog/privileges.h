@@ -23,12 +23,15 @@ inline constexpr auto kPrivilegeNames =
 namespace property {
 // Of a user: it has only what is granted, and nothing from its Role, which is read_write.
 inline constexpr const char* kGrantsOnly = "grants_only";
-// Of a user that was created without a role: the first GRANT or REVOKE that names it sets kGrantsOnly.
+// Of a user that release 0.4.0 created without a role: the first GRANT or REVOKE that names it sets
+// kGrantsOnly.
 inline constexpr const char* kImplicitRole = "implicit_role";
-// Of a user: REVOKE has taken something from what its Role allows.
+// Of a user: REVOKE has named it, which takes from what any Role of it allows.
 inline constexpr const char* kHasRevocation = "has_revocation";
 // Of a table or a view: GRANT has named one of its columns.
 inline constexpr const char* kHasColumnGrants = "has_column_grants";
+// Of a user: its jobs and request records hold its generation. Releases up to 0.4.0 stored none.
+inline constexpr const char* kHasOwnRecords = "has_own_records";
 inline constexpr const char* kNoLogin = "no_login";
 inline constexpr const char* kOwner = "owner";  // A user's OID.
 }  // namespace property
@@ -50,8 +53,13 @@ Privileges get_privileges(const CatalogEntry& object, const Grantee& grantee);
 int64_t get_owner_oid(const CatalogEntry& object);
 
 void grant_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges privileges);
-// With `overrides_role`, the user also loses what its Role gives it. PUBLIC loses its defaults.
-void revoke_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges privileges, bool overrides_role);
+void remove_grant(CatalogEntry& object, int64_t grantee_oid, Privileges privileges);
+// Unlike remove_grant, it also takes what the user's Role gives, and the defaults of PUBLIC or the owner.
+void revoke_privileges(CatalogEntry& object, int64_t grantee_oid, Privileges privileges);
+// Moves the present owner's privileges on `object`, which may be a column of its table, to the new owner.
+void transfer_privileges(CatalogEntry& object, int64_t old_owner_oid, int64_t new_owner_oid);
+// By the grantee's OID: what REVOKE has taken from its Role, or from the defaults of PUBLIC or the owner.
+std::map<int64_t, Privileges> list_revocations(const CatalogEntry& object);
 // Adds the grants and revocations of `defaults` to `object`.
 void copy_privileges(const CatalogEntry& defaults, CatalogEntry& object);
 void set_membership(CatalogEntry& member, int64_t role_oid, bool is_member);

@@ -18,7 +18,7 @@ constexpr Privileges kWritePrivileges = kInsert | kUpdate | kDelete | kTruncate;
 struct PrivilegeChange {
   bool is_grant = false;
   Privileges privileges = 0;
-  bool has_connect = false;                             // CONNECT or ALL, as for a database.
+  bool has_session_privilege = false;                   // CONNECT, TEMPORARY or ALL, as for a database.
   std::map<std::string, Privileges> column_privileges;  // By the column's name.
   std::vector<CatalogEntry> grantees;  // That of PUBLIC has only its OID. `admin` is left out.
 };
@@ -31,9 +31,21 @@ CatalogEntry get_user_entry(TransactionContext& context, const std::string& name
                      fmt::format("role {} does not exist", quote_for_message(name)));
 }
 
-CatalogEntry read_user_entry(TransactionContext& context, TokenCursor& cursor) {
+std::string read_user_name(const TransactionContext& context, TokenCursor& cursor) {
   const bool is_own = cursor.accept_any({"CURRENT_USER", "CURRENT_ROLE", "SESSION_USER"});
-  return get_user_entry(context, is_own ? context.user : cursor.read_folded_name());
+  return is_own ? context.user : cursor.read_folded_name();
+}
+
+CatalogEntry read_user_entry(TransactionContext& context, TokenCursor& cursor) {
+  return get_user_entry(context, read_user_name(context, cursor));
+}
+
+// What the role of `user` allows on `table`, whatever is granted.
+Privileges get_role_privileges(TransactionContext& context, const CatalogEntry& user,
+                               const CatalogEntry& table) {
+  if (user.oid == kPublicGranteeOid || user.has_property(property::kGrantsOnly)) return 0;
+  const bool is_read_only = context.schema.find_user(user.name)->role == Role::kReadOnly;
+  return (is_read_only ? kSelect : kSelect | kInsert | kUpdate) & ~list_revocations(table)[user.oid];
 }
 
 // Reads up to and including ON.
@@ -44,10 +56,9 @@ PrivilegeChange read_privileges(TokenCursor& cursor) {
   do {
     const Token& name = cursor.peek_token();
     const Privileges privilege = name.is("ALL") ? kAllPrivileges : parse_privilege(name.text);
-    // Only the role admin runs the statements that the last three allow.
     if (privilege == 0 && !name.is_any({"CONNECT", "MAINTAIN", "TEMP", "TEMPORARY"}))
       cursor.throw_syntax_error();
-    change.has_connect |= cursor.read_token().is_any({"ALL", "CONNECT"});
+    change.has_session_privilege |= cursor.read_token().is_any({"ALL", "CONNECT", "TEMP", "TEMPORARY"});
     cursor.accept_token("PRIVILEGES");
     if (!cursor.peek_token().is("(")) {
       change.privileges |= privilege;
@@ -59,7 +70,7 @@ PrivilegeChange read_privileges(TokenCursor& cursor) {
   return change;
 }
 
-// From then on, a user that was created without a role has only what is granted, as in PostgreSQL.
+// From then on, a user with property::kImplicitRole has only what is granted, as in PostgreSQL.
 std::vector<CatalogEntry> read_grantees(TransactionContext& context, TokenCursor& cursor, bool is_grant) {
   cursor.expect_token(is_grant ? "TO" : "FROM");
   std::vector<CatalogEntry> grantees;
@@ -93,8 +104,14 @@ void apply_change(TransactionContext& context, PrivilegeChange& change, ObjectKi
     const bool has_role = user.oid != kPublicGranteeOid && !user.has_property(property::kGrantsOnly);
     if (privileges == 0) continue;
     if (!change.is_grant) {
-      revoke_privileges(object, user.oid, privileges, has_role);
-      if (has_role && user.properties.try_emplace(property::kHasRevocation).second)
+      // As in PostgreSQL, the defaults for one schema take nothing from those for all.
+      if (!has_role && object.kind == kDefaultPrivileges && !object.name.empty()) {
+        remove_grant(object, user.oid, privileges);
+        continue;
+      }
+      // It also holds for a role that the user gets later.
+      revoke_privileges(object, user.oid, privileges);
+      if (user.oid != kPublicGranteeOid && user.properties.try_emplace(property::kHasRevocation).second)
         context.schema.get_store().update_entry(user);
       continue;
     }
@@ -122,23 +139,21 @@ void apply_column_changes(TransactionContext& context, const PrivilegeChange& ch
       if (change.is_grant) {
         grant_privileges(column, user.oid, named);
         object.properties[property::kHasColumnGrants];
-      } else if (user.oid != kPublicGranteeOid && !user.has_property(property::kGrantsOnly) &&
-                 !user.has_property(property::kHasRevocation)) {
+      } else if ((get_role_privileges(context, user, object) & named & ~change.privileges) != 0) {
         throw SqlException(
             Error{.sqlstate = kInvalidGrantOperation,
                   .message =
                       fmt::format("the role of user {} allows it every column", quote_for_message(user.name)),
                   .hint = "Revoke the privilege on the table, and grant it on the other columns."});
       } else {
-        revoke_privileges(column, user.oid, named, /*overrides_role=*/false);
+        remove_grant(column, user.oid, named);
       }
     }
     context.schema.get_store().update_entry(column);
   }
   if (change.is_grant || !object.has_property(property::kHasColumnGrants)) return;
   for (CatalogEntry& column : context.schema.get_store().list_children(object.oid, kColumn)) {
-    for (const CatalogEntry& user : change.grantees)
-      revoke_privileges(column, user.oid, change.privileges, /*overrides_role=*/false);
+    for (const CatalogEntry& user : change.grantees) remove_grant(column, user.oid, change.privileges);
     context.schema.get_store().update_entry(column);
   }
 }
@@ -154,6 +169,7 @@ ObjectKind read_object_class(TokenCursor& cursor) {
 }
 
 ObjectKind get_object_class(const CatalogEntry& entry) {
+  if (entry.kind == kDomain) return kEnum;
   return entry.kind == kView ? kTable : entry.kind == kFunction ? kProcedure : entry.kind;
 }
 
@@ -250,8 +266,9 @@ void change_privileges(TransactionContext& context, TokenCursor& cursor) {
   PrivilegeChange change = read_privileges(cursor);
   if (cursor.peek_token(1).is_identifier() && !cursor.peek_token(1).is_any({"TO", "FROM"}) &&
       cursor.accept_token("DATABASE")) {
-    if (!change.is_grant && change.has_connect)
-      cursor.throw_unsupported(0, "revoking CONNECT", "Use ALTER USER ... NOLOGIN.");
+    if (!change.is_grant && change.has_session_privilege)
+      cursor.throw_unsupported(0, "revoking CONNECT or TEMPORARY",
+                               "Use ALTER USER ... NOLOGIN, or the role read_only.");
     // Every user may connect. Unlike a grant on objects, this one does not replace a user's implicit role.
     return cursor.set_index(cursor.get_token_count());
   }
@@ -316,16 +333,27 @@ void apply_default_privileges(TransactionContext& context, int64_t first_oid) {
 void set_owner(TransactionContext& context, CatalogEntry& object, const std::string& user) {
   CatalogStore& store = context.schema.get_store();
   const std::optional<CatalogEntry> owner = store.find_entry({kUser}, user);
-  if (!owner && object.properties.erase(property::kOwner) == 0) return;
+  const int64_t old_owner_oid = get_owner_oid(object);
+  const int64_t new_owner_oid = owner ? owner->oid : kAdminOid;
+  if (new_owner_oid == old_owner_oid) return;
+  if (!owner && user != kAdminUser) get_user_entry(context, user);  // Throws.
+  transfer_privileges(object, old_owner_oid, new_owner_oid);
+  object.properties.erase(property::kOwner);
   if (owner) object.properties[property::kOwner] = std::to_string(owner->oid);
   store.update_entry(object);
+  if (object.has_property(property::kHasColumnGrants)) {
+    for (CatalogEntry& column : store.list_children(object.oid, kColumn)) {
+      transfer_privileges(column, old_owner_oid, new_owner_oid);
+      store.update_entry(column);
+    }
+  }
   for (CatalogEntry& sequence : store.list_children(object.oid, kSequence))
     set_owner(context, sequence, user);
 }
 
 bool accept_owner_change(TransactionContext& context, CatalogEntry& object, TokenCursor& cursor) {
   if (!cursor.accept_sequence({"OWNER", "TO"})) return false;
-  set_owner(context, object, cursor.read_name());
+  set_owner(context, object, read_user_name(context, cursor));
   return true;
 }
 

@@ -12,8 +12,8 @@ void alter_default_privileges(TransactionContext& context, TokenCursor& cursor);
 // Applies those to the objects that have been created since CatalogStore::read_next_oid gave `first_oid`.
 void apply_default_privileges(TransactionContext& context, int64_t first_oid);
 
-// Gives `user` all privileges on the object and on its sequences, and stores `object`. A name that no user
-// has stands for admin, so that a dump loads without the users of its source.
+// Gives `user` the former owner's privileges on the object and on its sequences, and stores `object`. An
+// object of admin ignores a name that no user has, so that a dump loads without the users of its source.
 void set_owner(TransactionContext& context, CatalogEntry& object, const std::string& user);
 // Reads and applies "OWNER TO name", if that is next.
 bool accept_owner_change(TransactionContext& context, CatalogEntry& object, TokenCursor& cursor);
