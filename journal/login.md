@@ -9,7 +9,9 @@ A changed password must stop working at once, which needs a linearizable snapsho
 | --- | --- |
 | always linearizable | no new connection to a node without a quorum |
 | always local | an old password works at a lagging node, and that connection can then write |
-| **linearizable; after 1 s local, and checked again before a write, a linearizable read or a newer schema** | an old password reads what a cut-off node already had |
+| linearizable; after 1 s local, and checked again before a write, a linearizable read or a newer schema | an old password reads what a cut-off node already had |
+
+The third was chosen at first. [It is a leak under default settings](bugs/old-password-without-quorum.md), so the first replaced it.
 
 ## Salts
 

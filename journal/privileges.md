@@ -17,7 +17,7 @@ Grants are properties of the object's catalog entry, by the user's OID. So they 
 
 `CREATE USER app` has always meant `read_write`, and programs rely on it. In PostgreSQL it means no privileges. With the old meaning, `GRANT SELECT ON t TO app` would succeed and restrict nothing.
 No earlier program could run `GRANT`, so the first one that names such a user switches it to PostgreSQL's meaning. I first wanted `REVOKE` to subtract instead, but then
-`REVOKE ALL ON t FROM app; GRANT SELECT ON t TO app` leaves every other table open.
+`REVOKE ALL ON t FROM app; GRANT SELECT ON t TO app` leaves every other table open. Now [the default is `none`](bugs/user-without-role-has-all-tables.md), and that rule remains only for stored users.
 
 ## Evidence
 

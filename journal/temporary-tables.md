@@ -12,8 +12,18 @@ Temporary tables were the largest cause of refusals in PostgreSQL's regression f
 
 The price: creating one is a schema change on all nodes, and its rows go through the log.
 
-The session submits a `DROP SCHEMA` when it ends. A crashed node cannot, so the schema's name holds the node and the start of its process. The first temporary table of a later process drops those of earlier ones.
-That is decided by names alone, so it is deterministic, and no timeout can drop the tables of a live session. The tables of a removed node stay until an administrator drops them.
+## Who drops them
+
+At first the session submitted a `DROP SCHEMA` when it ended, and a node's first temporary table dropped those of its earlier processes. [Both failed](bugs/temporary-tables-outlast-sessions.md).
+
+| Option | Result |
+| --- | --- |
+| The session retries | Rejected. It does not survive a stop, and a closed pool submits hundreds of schema changes at once. |
+| A lease that the master expires | Rejected. A partition would take a live session's table, and its name would then mean the permanent table of that name. |
+| A thread on each node drops the schemas of that node that no session uses | Chosen. The schema's name holds the node, so it needs no stored state. The master does the same for former members. |
+
+A name stays in use until its session's last write has an outcome. Otherwise the drop could pass a pipelined `DELETE FROM staged`, which would then empty the permanent table.
+The tables of a member that stays down remain, since nothing tells it from one that is cut off.
 
 ## How the path reaches the executor
 

@@ -6,9 +6,9 @@
 
 **Fix.** A starting node removes the other users' permissions, and says so. Refusing to start was rejected: the interface sets no condition on the mode, and files written under the usual umask must work.
 
-**Cost.** Another user who relied on that access needs the file's group. A node cannot change another owner's file or a read-only mount, and then still only warns. Nothing can undo an earlier read.
+**Cost.** Another user who relied on that access needs the file's group. A node cannot change another owner's file or a read-only mount, and then refuses to start; at first it only warned. Nothing can undo an earlier read.
 
-**Test.** `test_world_readable_secrets_get_one_warning`.
+**Test.** `test_world_readable_secrets_get_one_warning` and `test_node_does_not_start_with_a_secret_that_stays_world_readable`.
 
 ## What is inherent
 

@@ -115,18 +115,22 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   return node;
 }
 
-// Revokes the access of other users to `paths`. Fails on a read-only mount, or for another owner's file.
+// Revokes the access of other users to `paths`. Throws ConfigError if it cannot, as on a read-only mount.
 void restrict_secret_files(const std::vector<std::string>& paths) {
-  std::vector<std::string> outcomes;
   for (const std::string& path : paths) {
     std::error_code error;
     std::filesystem::permissions(path, std::filesystem::perms::others_all,
                                  std::filesystem::perm_options::remove, error);
-    outcomes.push_back(error ? fmt::format("run chmod o-rwx on {} ({})", path, error.message())
-                             : fmt::format("revoked their access to {}", path));
+    if (error) {
+      throw ConfigError(fmt::format(
+          "the secret file {} is readable by all users, and this node cannot change that ({}): run "
+          "chmod o-rwx on it, or mount it with that mode",
+          path, error.message()));
+    }
   }
-  if (!outcomes.empty())
-    spdlog::warn("secret files were readable by all users: {}", fmt::join(outcomes, "; "));
+  if (!paths.empty())
+    spdlog::warn("secret files were readable by all users: revoked their access to {}",
+                 fmt::join(paths, ", "));
 }
 
 [[noreturn]] void run_node(const ServeOptions& options, char** arguments) {
@@ -149,7 +153,7 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
     // Before the node creates or upgrades its data directory.
     pgwire::check_tls_settings(config, node_config);
     node = start_node(config, options, signals, restarter);
-    pgwire::Server sql_server(config, node_config, node->get_database());
+    pgwire::Server sql_server(config, node_config, node->get_database(), [&] { return node->get_status(); });
     // Second, so that /health never succeeds before the SQL port listens.
     const http::Server http_server(node_config, http::AccessPolicy(config),
                                    make_node_endpoints(config, *node, options.data_directory));

@@ -14,7 +14,7 @@ class AccessTest : public testing::Test, public TestDatabase {
     run_all({"CREATE TABLE t (a INTEGER)", "CREATE TABLE s (id SERIAL)",
              "CREATE PROCEDURE put() AS $$ INSERT INTO t VALUES (1) $$",
              fmt::format("CREATE USER reader PASSWORD '{}' ROLE read_only", kVerifier),
-             "CREATE USER writer"});
+             "CREATE USER writer ROLE read_write"});
   }
 
   std::optional<std::string> find_verifier(const std::string& name) {

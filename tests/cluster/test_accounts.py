@@ -115,7 +115,7 @@ def test_granted_role_applies_at_once_on_another_node(cluster, table, log_in):
 def test_restored_role_applies_to_a_connection_that_was_idle(start_cluster):
     cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "200")
     master, follower = cluster.wait_for_master_in("a"), cluster.get_node("c1")
-    master.query("CREATE TABLE notes (id INTEGER); CREATE USER clerk PASSWORD 'old'")
+    master.query("CREATE TABLE notes (id INTEGER); CREATE USER clerk PASSWORD 'old' ROLE read_write")
     with master.connect() as admin, follower.connect(user="clerk", password="old") as client:
         for _ in range(3):
             follower.query("ALTER USER clerk ROLE read_only")
@@ -177,14 +177,12 @@ def test_refused_reads_do_not_close_the_connection(connection):
         assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
 
 
-def test_login_without_a_quorum_cannot_write_through_a_view(start_cluster):
+def test_node_without_a_quorum_does_not_accept_a_replaced_password(start_cluster):
     cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", needs_emulation=True)
-    cluster.wait_for_master_in("a")
-    follower = cluster.get_node("c1")
-    follower.query("CREATE PROCEDURE p() AS $$ SELECT 1 $$; CREATE VIEW job AS SELECT enqueue('p')")
+    master, follower = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    follower.query("CREATE USER clerk PASSWORD 'old' ROLE read_only")
     follower.query("SELECT 1")
     cluster.control("isolate c")
-    client = follower.connect(autocommit=False, options="-c quorate.read_consistency=session")
-    cluster.control("heal")
-    with expect_sqlstate("25006"):
-        client.execute("SELECT * FROM job")
+    master.query("ALTER USER clerk PASSWORD 'new'")
+    with pytest.raises(psycopg.OperationalError, match="no master with a quorum"):
+        follower.connect(user="clerk", password="old", options="-c quorate.read_consistency=session")

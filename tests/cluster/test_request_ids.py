@@ -328,7 +328,7 @@ def test_id_of_a_block_refuses_its_retry(connection, table, setting):
 
 
 def test_id_is_scoped_to_its_user(cluster, connection, table):
-    connection.execute(f"CREATE USER {table} PASSWORD 'secret'")
+    connection.execute(f"CREATE USER {table} PASSWORD 'secret' ROLE read_write")
     assert connection.execute(make_insert(table), ("a", table)).fetchall() == [(1,)]
     with cluster.nodes[0].connect(user=table, password="secret") as other_user:
         assert other_user.execute(make_insert(table), ("a", table)).fetchall() == [(2,)]

@@ -97,13 +97,47 @@ def test_stopping_node_tells_its_clients(start_cluster):
         cluster.control(f"stop {cluster.nodes[0].name}")
 
 
-def test_node_without_a_quorum_accepts_logins_for_session_reads(start_cluster):
+def test_node_without_a_quorum_refuses_logins_and_keeps_connections(start_cluster):
     cluster = start_cluster("--layout", "1,1,1")
-    for node in cluster.nodes[1:]:
-        cluster.control(f"kill {node.name}")
-    with cluster.nodes[0].connect(options="-c quorate.read_consistency=session") as connection:
+    options = "-c quorate.read_consistency=session"
+    with cluster.nodes[0].connect(options=options) as connection:
+        for node in cluster.nodes[1:]:
+            cluster.control(f"kill {node.name}")
         assert connection.execute("SELECT 1").fetchone() == (1,)
+        check_login_is_refused(cluster.nodes[0], "no master with a quorum", options=options)
         # Until then a write is sent to the master, and so gets 40003.
         wait_until(lambda: cluster.nodes[0].get_status()["master"] is None, "the node has no master")
         with expect_sqlstate("57P03"):
             connection.execute("CREATE TABLE t (id INTEGER)")
+
+
+# PostgreSQL tests a password for prohibited and bidirectional characters before it normalizes it.
+@pytest.mark.parametrize("password", ["a\u0341", "\u05d0\u2122\u05d1", "\u05d0\u00a0\u2800\u05d1", "\u00ad"])
+def test_password_is_normalized_as_in_libpq(cluster, connection, unique_name, password):
+    connection.execute(f"CREATE USER {unique_name} PASSWORD '{password}'")
+    cluster.nodes[0].connect(user=unique_name, password=password).close()
+
+
+def test_user_changes_the_password_of_current_user(cluster, connection, unique_name):
+    connection.execute(f"CREATE USER {unique_name} PASSWORD 'old'")
+    with cluster.nodes[0].connect(user=unique_name, password="old") as user:
+        user.execute("ALTER USER CURRENT_USER PASSWORD 'new'")
+        with expect_sqlstate("42501"):
+            user.execute("ALTER USER CURRENT_USER SUPERUSER")
+    cluster.nodes[0].connect(user=unique_name, password="new").close()
+
+
+@pytest.mark.parametrize("statement", [
+    "DO $$ BEGIN IF false THEN CREATE ROLE clerk LOGIN PASSWORD 'hidden'; END IF; END $$",
+    "DO 'BEGIN ALTER /* the */ USER admin WITH PASSWORD ''hidden''; END'",
+    "DO $$ BEGIN EXECUTE format('ALTER ROLE %I PASSWORD %L', 'admin', 'hidden'); END $$",
+    "CREATE PROCEDURE reset() AS $$ ALTER USER admin PASSWORD 'hidden' $$"])
+def test_nested_password_enters_neither_the_log_nor_the_activity(cluster, connection, statement):
+    master = cluster.wait_for_master()
+    connection.execute("DO $$ BEGIN IF false THEN ALTER TABLE t ALTER role DROP DEFAULT, ADD password TEXT; "
+                       "END IF; END $$")  # It has no password.
+    commit_index = connection.execute("SHOW quorate.commit_index").fetchone()
+    with expect_sqlstate("0A000"):
+        connection.execute(statement)
+    assert "hidden" not in str(master.query("SELECT query FROM pg_stat_activity"))
+    assert connection.execute("SHOW quorate.commit_index").fetchone() == commit_index

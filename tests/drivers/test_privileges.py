@@ -175,10 +175,10 @@ def test_revoke_narrows_a_role(connection, table, user):
     user.execute(f"TABLE {table}_2")
 
 
-def test_first_grant_replaces_the_implicit_role(cluster, connection, table):
+def test_user_without_a_role_has_only_its_grants(cluster, connection, table):
     connection.execute(f"CREATE USER {table} PASSWORD 'secret'")
     with cluster.nodes[0].connect(user=table, password="secret") as user:
-        user.execute(f"DELETE FROM {table}")
+        assert not is_allowed(user, f"TABLE {table}")
         connection.execute(f"GRANT SELECT ON {table} TO {table}")
         user.execute(f"TABLE {table}")
         with expect_sqlstate("42501"):

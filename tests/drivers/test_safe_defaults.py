@@ -116,3 +116,11 @@ def test_world_readable_secrets_get_one_warning():
         warnings = [line for line in node.read_log().splitlines() if "readable by all users" in line]
         assert len(warnings) == 1 and all(str(path) in warnings[0] for path in paths)
         assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o640] * 3
+
+
+def test_node_does_not_start_with_a_secret_that_stays_world_readable(deploy):
+    deployment = deploy()
+    deployment.set_keys(admin_password_file="/proc/self/comm")  # Its mode is 644, and cannot change.
+    process = deployment.start_node(deployment.nodes[0])
+    assert process.wait(60) != 0
+    assert "is readable by all users" in deployment.nodes[0].read_log()

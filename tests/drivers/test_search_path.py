@@ -158,7 +158,7 @@ def test_tables_of_a_crashed_node_are_dropped_after_its_restart(start_cluster):
         wait_until(crashed.is_healthy, "the node to serve")
         with crashed.connect() as connection:
             connection.execute("CREATE TEMP TABLE staged AS SELECT 2 AS id")
-            assert count_temporary_tables(crashed) == 2
+            wait_until(lambda: count_temporary_tables(crashed) == 2, "the lost session's table to be dropped")
         assert kept.execute("TABLE staged").fetchall() == [(1,)]
 
 

@@ -9,6 +9,7 @@
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
+#include "dialect/syntax/search_path.h"
 #include "dialect/syntax/statement_parsers.h"
 
 namespace quorate::sql {
@@ -42,8 +43,11 @@ TableReference Resolver::parse_new_name() {
     cursor_.throw_error(name.name_range.begin, sqlstate::kInsufficientPrivilege,
                         "permission denied for schema " + name.schema);
   if (has_strict_typing())
-    check_new_name(context_.schema, {name.schema_prefix_size == 0 ? std::string(kPublicSchema) : name.schema,
-                                     name.get_visible_name()});
+    // A statement may be described before its execution has created the session's temporary schema.
+    if (!is_temporary_name(name.schema))
+      check_new_name(
+          context_.schema,
+          {name.schema_prefix_size == 0 ? std::string(kPublicSchema) : name.schema, name.get_visible_name()});
   check_name_unreserved(name.name);
   context_.created_name = name.name;
   return name;

@@ -32,4 +32,8 @@ struct TextWithPath {
 // The inverse of append_search_path. `text` of the result is all of `text` if that has no path.
 TextWithPath split_search_path(std::string_view text);
 
+inline bool has_search_path(std::string_view text) {
+  return text.ends_with('/') && split_search_path(text).text.size() != text.size();
+}
+
 }  // namespace quorate::sql

@@ -72,10 +72,12 @@ bool parse_user_statement(TokenCursor& cursor, ParsedStatement& statement) {
   } else {
     return false;
   }
-  user.name = cursor.read_folded_name();
+  const bool is_own = statement.kind == StatementKind::kAlterUser &&
+                      cursor.accept_any({"CURRENT_USER", "CURRENT_ROLE", "SESSION_USER"});
+  if (!is_own) user.name = cursor.read_folded_name();
   if (statement.kind != StatementKind::kDropUser) read_user_options(cursor, user);
-  if (statement.kind == StatementKind::kCreateUser && noun.is("ROLE")) {
-    user.can_login = user.can_login.value_or(false);
+  if (statement.kind == StatementKind::kCreateUser) {
+    user.can_login = user.can_login.value_or(noun.is("USER"));
     user.has_grants_only |= !user.role;
     user.role = user.role.value_or(Role::kReadWrite);
   }

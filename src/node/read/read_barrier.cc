@@ -77,13 +77,10 @@ void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
   size_t waiting_count = 0;
   std::vector<std::pair<OnPassed, Error>> expired;
   // Returns true if no read is left.
-  const auto take_expired = [&](Reads& reads, bool needs_read_index) {
+  const auto take_expired = [&](Reads& reads) {
     std::erase_if(reads, [&](Read& read) {
       std::optional<Error> error = poll_interrupt(read.request.interrupt, now);
-      if (needs_read_index && read.request.quorum_deadline) {
-        if (now > *read.request.quorum_deadline)
-          error = {sqlstate::kConnectionFailure, "this node reaches no quorum"};
-      } else if (!error && (is_lagging || now - read.arrived_at > limits::kMaxMasterWait)) {
+      if (!error && (is_lagging || now - read.arrived_at > limits::kMaxMasterWait)) {
         error = {
             sqlstate::kCannotConnectNow,
             "this node has no master with a quorum, or has not caught up with the requested commit index"};
@@ -96,9 +93,9 @@ void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
   };
   {
     const std::lock_guard lock(mutex_);
-    take_expired(unrequested_, true);
-    absl::erase_if(by_request_id_, [&](auto& element) { return take_expired(element.second, true); });
-    absl::erase_if(by_index_, [&](auto& element) { return take_expired(element.second, false); });
+    take_expired(unrequested_);
+    absl::erase_if(by_request_id_, [&](auto& element) { return take_expired(element.second); });
+    absl::erase_if(by_index_, [&](auto& element) { return take_expired(element.second); });
   }
   gauge.Set(static_cast<double>(waiting_count));
   for (auto& [on_passed, error] : expired) on_passed(std::move(error));

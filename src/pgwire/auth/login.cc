@@ -16,8 +16,6 @@ namespace {
 
 namespace asio = boost::asio;
 
-// How long a login waits for a quorum before it checks the password against this node's own state.
-constexpr std::chrono::seconds kQuorumTimeout{1};
 constexpr size_t kNonceBytes = 18;
 constexpr uint32_t kMaxProcessId = std::numeric_limits<int32_t>::max();
 
@@ -155,7 +153,10 @@ class Login : public std::enable_shared_from_this<Login> {
 
     const std::string first_message = co_await read_password_message();
     CheckedAccount account{.name = user_name, .schema_version = resources_.database.get_schema_version()};
-    const std::optional<sql::User> user = co_await find_user(user_name, account);
+    // Only a linearizable snapshot is sure to have the newest password.
+    node::SnapshotRequest request{.is_linearizable = true,
+                                  .interrupt = client_.make_interrupt(timer_.expiry())};
+    const std::optional<sql::User> user = co_await client_.find_user(std::move(request), user_name);
     if (user) account.user = *user;
     ScramExchange exchange(resources_.credentials->get_verifier(user_name, user), channel_binding,
                            absl::Base64Escape(make_random_bytes(kNonceBytes)));
@@ -171,22 +172,6 @@ class Login : public std::enable_shared_from_this<Login> {
     if (!server_final) throw make_authentication_error(user_name);
     append_authentication(output_, AuthenticationCode::kSaslFinal, *server_final);
     co_return account;
-  }
-
-  // Without a quorum it leaves `account` unconfirmed, so that session reads stay available until
-  // isolated_read_timeout has passed.
-  Task<std::optional<sql::User>> find_user(const std::string& name, CheckedAccount& account) {
-    node::SnapshotRequest request{.interrupt = client_.make_interrupt(timer_.expiry()),
-                                  .quorum_deadline = Clock::now() + kQuorumTimeout};
-    try {
-      co_return co_await client_.find_user(request, name);
-    } catch (const SqlException& exception) {
-      if (exception.get_error().sqlstate != sqlstate::kConnectionFailure) throw;
-    }
-    account.schema_version = resources_.database.get_schema_version();
-    account.is_confirmed = false;
-    request = {.is_linearizable = false, .interrupt = client_.make_interrupt(timer_.expiry())};
-    co_return co_await client_.find_user(request, name);
   }
 
   Task<std::string> read_password_message() {

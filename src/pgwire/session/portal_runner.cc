@@ -4,6 +4,7 @@
 
 #include "dialect/syntax/table_names.h"
 #include "execution/interrupt_errors.h"
+#include "pgwire/auth/nested_password.h"
 #include "pgwire/protocol/message_reader.h"
 #include "pgwire/session/cluster_functions.h"
 #include "pgwire/session/session_statements.h"
@@ -64,8 +65,14 @@ Task<bool> write_copy_input(DatabaseClient& client, std::shared_ptr<CopyInput> i
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
   const sql::ParsedStatement& parsed = portal->statement->parsed;
+  if (parsed.kind == StatementKind::kDdl || parsed.kind == StatementKind::kCreateProcedure) [[unlikely]]
+    check_nested_password_absent(portal->statement->text);
   context_.activity.start_statement(portal->statement, /*starts_transaction=*/!transaction_.is_open());
   check_transaction_accepts(transaction_, parsed.kind);
+  // These return the rows of an earlier statement, whose user may have been dropped since.
+  if ((portal->has_started || parsed.kind == StatementKind::kFetch) &&
+      must_confirm_login(StatementKind::kRead))
+    return confirm_login_and_execute(std::move(portal), max_row_count);
   portal->has_received_execute = true;
   if (!portal->has_started && must_run_open_queries(parsed.kind))
     return run_open_queries_and_execute(std::move(portal), max_row_count);
@@ -97,6 +104,11 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
   }
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
   return {};
+}
+
+Task<> PortalRunner::confirm_login_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
+  while (must_confirm_login(StatementKind::kRead)) co_await confirm_login(StatementKind::kRead);
+  co_await execute(std::move(portal), max_row_count);
 }
 
 bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
@@ -182,7 +194,7 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
   if (prepared.parsed.creates_temporary_object) context_.reserve_temporary_schema();
-  if (context_.has_search_path()) [[unlikely]]
+  if (context_.has_search_path() || sql::has_search_path(statement.text)) [[unlikely]]
     statement.text = context_.add_search_path(statement.text);
   // The account shows a new schema only after its commit.
   if (prepared.parsed.kind == StatementKind::kDdl && prepared.parsed.verb.ends_with(" SCHEMA")) [[unlikely]]
@@ -202,8 +214,7 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
           {sql::kDrawnValuesSetting, context_.pipeline.get_drawn_values().format_text()});
   }
   // A query may write through a view.
-  statement.is_read_only.value =
-      context_.settings.get_values().is_read_only() || !context_.account.is_confirmed;
+  statement.is_read_only.value = context_.settings.get_values().is_read_only();
   if (context_.is_in_maintenance_database) [[unlikely]]
     restrict_to_maintenance(prepared.parsed, context_.resources.database_name, statement);
   portal.estimated_bytes = 0;
@@ -220,9 +231,7 @@ bool PortalRunner::needs_current_account(StatementKind kind) const {
   const SettingValues& settings = context_.settings.get_values();
   const bool may_write = kind != StatementKind::kRead && kind != StatementKind::kCopyTo;
   // The user may have just been granted another role at another node.
-  if (account.user.role == sql::Role::kReadOnly && may_write && !settings.is_read_only()) return true;
-  // Until its password has been checked with a quorum, a client may only read what the node already had.
-  return !account.is_confirmed && (may_write || settings.is_linearizable);
+  return account.user.role == sql::Role::kReadOnly && may_write && !settings.is_read_only();
 }
 
 bool PortalRunner::must_confirm_login(StatementKind kind) const {
@@ -238,15 +247,13 @@ Task<> PortalRunner::confirm_login(StatementKind kind) {
   const std::optional<sql::User> user = co_await context_.client.find_user(request, account.name);
   // A connection outlasts a change of its password, but continues as a later user of the same name only if
   // that user has the password with which it logged in.
-  if (!account.is_confirmed || (user && user->generation != account.user.generation)) {
-    if (!user || user->scram_verifier != account.user.scram_verifier)
-      throw make_authentication_error(account.name);
+  if (user && user->generation != account.user.generation) {
+    if (user->scram_verifier != account.user.scram_verifier) throw make_authentication_error(account.name);
     account.user.generation = user->generation;
   }
   account.check_generation(user);
   account.user.role = user->role;
   account.user.has_own_schema |= user->has_own_schema;
-  account.is_confirmed |= request.is_linearizable;
   context_.replace_account(std::move(account));
   // This node's own snapshot may show a demotion that has since been reversed.
   if (!request.is_linearizable && needs_current_account(kind)) co_await confirm_login(kind);
@@ -254,7 +261,8 @@ Task<> PortalRunner::confirm_login(StatementKind kind) {
 
 // Returns the text with a verifier for the password, which so stays out of the log.
 Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement) {
-  const auto& user = std::get<sql::UserDetails>(statement.parsed.details);
+  auto user = std::get<sql::UserDetails>(statement.parsed.details);
+  if (user.name.empty()) user.name = context_.user;  // CURRENT_USER
   if (user.password->empty()) throw SqlException(sqlstate::kDataException, "a password must not be empty");
   check_limit(user.password->size(), limits::kMaxLoginMessageBytes, "password size in bytes",
               "kMaxLoginMessageBytes");

@@ -157,18 +157,6 @@ TEST_F(SessionTest, SurvivesAMalformedBodyButNotAMalformedHeader) {
   EXPECT_TRUE(session->is_finished());
 }
 
-TEST(UnconfirmedLoginTest, AllowsOnlySessionReadsUntilThePasswordIsChecked) {
-  TestClient client(CheckedAccount{.user = {"old verifier"}, .schema_version = 1, .is_confirmed = false});
-  client.database.has_quorum = false;
-  client.database.user = {"old verifier"};
-  EXPECT_EQ(client.query("SET quorate.read_consistency = session; SELECT 1"), "C(SET) T D(1) C(SELECT) Z(I)");
-  EXPECT_EQ(client.query("DELETE FROM t"), "E(57P03) Z(I)");
-  client.database.has_quorum = true;
-  client.database.user = {"new verifier"};
-  EXPECT_EQ(client.query("DELETE FROM t"), "E(28P01)");
-  EXPECT_TRUE(client.database.writes.empty());
-}
-
 TEST(SessionFuzzTest, RandomMessageSequencesGiveWellFormedOutput) {
   std::vector<std::string> messages = {kSync,
                                        kSync,

@@ -104,7 +104,7 @@ TEST_F(JobTest, LedgerCoalescesRebuilds) {
 }
 
 TEST_F(JobTest, RunsOnceAsItsUser) {
-  run_all({"CREATE USER ann"});
+  run_all({"CREATE USER ann ROLE read_write"});
   user = "ann";
   EXPECT_EQ(run("SELECT enqueue('put', 5)"), "1");
   EXPECT_EQ(read("SELECT job_state(1), job_state(2), job_state(NULL)"), "pending|NULL|NULL");
@@ -114,7 +114,7 @@ TEST_F(JobTest, RunsOnceAsItsUser) {
 }
 
 TEST_F(JobTest, GainsNoRoleFromALaterUserOfTheSameName) {
-  run_all({"CREATE USER ann", "CREATE PROCEDURE purge() AS $$ SELECT delete_job(1) $$",
+  run_all({"CREATE USER ann ROLE read_write", "CREATE PROCEDURE purge() AS $$ SELECT delete_job(1) $$",
            "CREATE PROCEDURE send() AS $$ SELECT fail('down') $$", "SELECT enqueue('send')"});
   execute_job(1);
   user = "ann";
@@ -128,7 +128,7 @@ TEST_F(JobTest, GainsNoRoleFromALaterUserOfTheSameName) {
 }
 
 TEST_F(JobTest, AdminJoinsNoJobFromBeforeThePromotion) {
-  run_all({"CREATE USER ann"});
+  run_all({"CREATE USER ann ROLE read_write"});
   const std::string calls = "SELECT enqueue_unique('put', 5), enqueue_unique('put', 5)";
   user = "ann";
   EXPECT_EQ(run(calls), "1|1");

@@ -79,7 +79,7 @@ TEST_F(RequestIdTest, RetrySurvivesDropOfProcedure) {
 }
 
 TEST_F(RequestIdTest, IsScopedToUser) {
-  run_all({"CREATE USER ann", "CALL put(1) WITH (request_id = 'a')"});
+  run_all({"CREATE USER ann ROLE read_write", "CALL put(1) WITH (request_id = 'a')"});
   user = "ann";
   EXPECT_EQ(run("CALL put(2) WITH (request_id = 'a')"), "2");
 }

@@ -150,7 +150,8 @@ Role get_required_role(TransactionContext& context, const StatementPlan& plan) {
     return Role::kReadWrite;
   if (parsed.kind != StatementKind::kAlterUser) return Role::kAdmin;
   const auto& user = std::get<UserDetails>(parsed.details);
-  return user.name == context.user && !user.role && !user.can_login && !user.loses_admin_role
+  return (user.name.empty() || user.name == context.user) && !user.role && !user.can_login &&
+                 !user.loses_admin_role
              ? Role::kReadOnly
              : Role::kAdmin;
 }
@@ -170,18 +171,22 @@ bool is_create_table_as(const StatementPlan& plan) {
   return token.is(")") && tokenizer.read_token().is("AS");
 }
 
-std::string change_schema(TransactionContext& context, StatementPlan& plan,
-                          std::span<const Value> parameters) {
+namespace {
+
+// With `is_authorized`, `plan` completes a table whose creation or change the user's role allows.
+std::string run_schema_change(TransactionContext& context, StatementPlan& plan,
+                              std::span<const Value> parameters, bool is_authorized) {
   const ParsedStatement& parsed = plan.get_parsed();
   const auto run_part = [&](const std::string& statement) {
     StatementPlan part(statement, {});
-    remove_error_position([&] { change_schema(context, part, {}); });
+    remove_error_position([&] { run_schema_change(context, part, {}, is_authorized); });
+    is_authorized = true;
   };
   if (const std::vector<std::string> statements = expand_like_clauses(context, plan); !statements.empty()) {
     std::ranges::for_each(statements, run_part);
     return parsed.verb;
   }
-  context.check_may_write(parsed.verb, get_required_role(context, plan));
+  context.check_may_write(parsed.verb, is_authorized ? Role::kReadWrite : get_required_role(context, plan));
   if ((parsed.verb == "CREATE TABLE" || parsed.verb == "ALTER TABLE") &&
       run_with_base_types(context, plan.get_text(), run_part))
     return parsed.verb;
@@ -241,6 +246,13 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
   });
   check_reported_keys(context, /*includes_deferred=*/true);
   return tag;
+}
+
+}  // namespace
+
+std::string change_schema(TransactionContext& context, StatementPlan& plan,
+                          std::span<const Value> parameters) {
+  return run_schema_change(context, plan, parameters, /*is_authorized=*/false);
 }
 
 }  // namespace quorate::sql

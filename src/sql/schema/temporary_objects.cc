@@ -46,18 +46,6 @@ void run_drop(TransactionContext& context, std::string_view kind, const std::str
   drop_objects(context, cursor);
 }
 
-void drop_abandoned_schemas(TransactionContext& context, std::string_view new_schema) {
-  const std::string_view process = new_schema.substr(0, new_schema.rfind('_'));
-  const std::string_view node = process.substr(0, process.rfind('_') + 1);
-  // Anyone can write any name, and only the front end's have all parts.
-  if (node.size() <= kTemporarySchemaPrefix.size()) return;
-  for (const CatalogEntry& schema : context.schema.get_store().list_children(0, kSchema)) {
-    if (schema.name.starts_with(node) && schema.name < process &&
-        (context.role == Role::kAdmin || is_own_schema(context, schema.name)))
-      run_drop(context, "SCHEMA", quote_identifier(schema.name));
-  }
-}
-
 }  // namespace
 
 bool changes_only_temporary_tables(TransactionContext& context, const StatementPlan& plan) {
@@ -97,7 +85,6 @@ void prepare_temporary_schema(TransactionContext& context, const StatementPlan& 
   }
   CatalogStore& store = context.schema.get_store();
   if (!is_temporary || !verb.starts_with("CREATE") || store.find_entry({kSchema}, subject_schema)) return;
-  drop_abandoned_schemas(context, subject_schema);
   CatalogEntry schema = store.add_entry({.kind = kSchema, .name = subject_schema});
   set_owner(context, schema, context.user);
 }

@@ -1,6 +1,6 @@
 // A temporary object is an ordinary, replicated one in a schema that only its session searches. The schema's
-// name is kTemporarySchemaPrefix and "<node>_<start of its process>_<number>", in which the start has a fixed
-// width. See journal/temporary-tables.md.
+// name is kTemporarySchemaPrefix and "<node>_<random number>". The front end drops it after the session's
+// end. See journal/temporary-tables.md.
 #pragma once
 
 #include "sql/plan_cache.h"
@@ -12,7 +12,7 @@ namespace quorate::sql {
 bool changes_only_temporary_tables(TransactionContext& context, const StatementPlan& plan);
 
 // Call these two around each schema change, inside Connection::run_as_ddl. The first creates the session's
-// schema if the statement needs it, and then drops those that earlier processes of its node have left.
+// schema if the statement needs it.
 void prepare_temporary_schema(TransactionContext& context, const StatementPlan& plan);
 // `first_oid` is the lowest that an object of the statement can have.
 void complete_temporary_object(TransactionContext& context, const StatementPlan& plan, int64_t first_oid);

@@ -65,10 +65,11 @@ void create_user(TransactionContext& context, const UserDetails& user) {
   store_account(context, user, {});
   store_properties(
       context, user,
-      {.kind = ObjectKind::kUser, .name = user.name, .properties = {{property::kImplicitRole, ""}}});
+      {.kind = ObjectKind::kUser, .name = user.name, .properties = {{property::kHasOwnRecords, ""}}});
 }
 
 void alter_user(TransactionContext& context, UserDetails user) {
+  if (user.name.empty()) user.name = context.user;
   const UserAccount account = get_account(context, user.name);
   if (user.loses_admin_role && !user.role && account.role == Role::kAdmin) {
     user.role = Role::kReadWrite;

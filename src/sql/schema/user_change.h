@@ -6,6 +6,7 @@
 namespace quorate::sql {
 
 void create_user(TransactionContext& context, const UserDetails& user);
+// An empty `user.name` stands for CURRENT_USER.
 void alter_user(TransactionContext& context, UserDetails user);
 // Also removes its grants and memberships.
 void drop_user(TransactionContext& context, const UserDetails& user);
