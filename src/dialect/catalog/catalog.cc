@@ -6,7 +6,10 @@
 #include "dialect/catalog/restored_source.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/catalog/typed_literals.h"
 #include "dialect/resolve/view_summary.h"
+#include "dialect/syntax/string_forms.h"
+#include "dialect/types/time_zone.h"
 
 namespace quorate::sql {
 namespace {
@@ -22,6 +25,14 @@ auto find_pointer(const Map& map, const Key& key) {
 // Triggers have a name space of their own.
 std::string make_definition_key(bool is_trigger, std::string_view name) {
   return (is_trigger ? "t" : "r") + to_lower(name);
+}
+
+// The source of `entry`, or else that of its `translation`, with the same meaning in every session.
+std::string get_portable_source(Schema& schema, const CatalogEntry& parent, CatalogEntry entry,
+                                std::string_view translation) {
+  entry.source = entry.source.empty() ? restore_source(translation) : simplify_string_forms(entry.source);
+  const TimeZoneScope time_zone(entry.get_property(property::kTimeZone));
+  return pin_time_constants(schema, parent, entry);
 }
 
 void add_columns(Schema& schema, CatalogRelation& relation, std::span<const CatalogEntry* const> children) {
@@ -78,15 +89,14 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
     add_columns(schema, relation, parts);
     if (entry.kind == kTable) add_table_parts(schema, relation, sql, parts);
     if (entry.kind == kView || is_materialized_view(entry)) {
-      const CatalogEntry view = entry.kind == kView
-                                    ? entry
-                                    : schema.find_catalog_entry({kView}, get_query_name(entry.name)).value();
-      relation.query =
-          view.source.empty()
-              ? restore_view_source(
-                    get_view_query(remove_view_summary(definitions[make_definition_key(false, view.name)])),
-                    relation.columns)
-              : view.source;
+      CatalogEntry view = entry.kind == kView
+                              ? entry
+                              : schema.find_catalog_entry({kView}, get_query_name(entry.name)).value();
+      if (view.source.empty())
+        view.source = restore_view_source(
+            get_view_query(remove_view_summary(definitions[make_definition_key(false, view.name)])),
+            relation.columns);
+      relation.query = get_portable_source(schema, {}, view, "");
       relation.has_column_list = view.has_property(property::kHasColumnList);
     }
     for (const CatalogEntry* part : parts) {
@@ -95,9 +105,8 @@ Catalog::Catalog(Schema& schema, std::vector<CatalogEntry> entries) : entries_(s
       if (part->kind == kTrigger)
         relation.triggers.push_back({*part, part->source.empty() ? part_sql : part->source});
       if (part->kind != kIndex) continue;
-      add_index(
-          schema, relation, *part,
-          parse_index_body(part->source.empty() ? restore_source(get_index_body(part_sql)) : part->source));
+      add_index(schema, relation, *part,
+                parse_index_body(get_portable_source(schema, entry, *part, get_index_body(part_sql))));
       relations_.back().is_unique = part_sql.starts_with("CREATE UNIQUE");
     }
   }
@@ -122,19 +131,19 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
   for (size_t index = 0; index < table.columns.size(); ++index) {
     CatalogColumn& column = table.columns[index];
     const StoredColumn& stored = definition.columns.at(index);
-    const std::string& source = column.entry.source;
+    const auto get_source = [&](std::string_view translation) {
+      return get_portable_source(schema, table.entry, column.entry, translation);
+    };
     if (!stored.generated_sql.empty()) {
       column.generated = stored.is_stored ? 's' : 'v';
-      column.default_text = enclose_expression(
-          normalize_expression(source.empty() ? restore_source(stored.generated_sql) : source));
+      column.default_text = enclose_expression(normalize_expression(get_source(stored.generated_sql)));
     } else if (const auto sequence =
                    find_column_sequence(table.entry.name, stored.name, stored.default_sql)) {
       column.default_text =
           format_sequence_default(split_stored_name(schema, sequence_names_[sequence->counter]));
       column.identity = sequence->is_always ? 'a' : '\0';
     } else {
-      column.default_text =
-          format_default(schema, source.empty() ? restore_source(stored.default_sql) : source, column.type);
+      column.default_text = format_default(schema, get_source(stored.default_sql), column.type);
     }
     parse_number(column.entry.get_property(property::kDomainOid), column.domain_oid);
     if (const CatalogDomain* domain = find_domain(column.domain_oid);
@@ -153,8 +162,8 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     definition.constraints.erase(stored);  // An imported table may repeat a name.
     table.constraints.push_back(&constraint);
     constraints_by_oid_[entry->oid] = &constraint;
-    if (entry->source.empty())
-      constraint.definition.condition_sql = restore_source(constraint.definition.condition_sql);
+    constraint.entry.source = constraint.definition.condition_sql =
+        get_portable_source(schema, table.entry, *entry, constraint.definition.condition_sql);
     if (entry->kind != kKey) continue;
     constraint.index_oid = entry->oid + 1;
     IndexDefinition index{.has_equal_nulls = constraint.definition.has_equal_nulls};

@@ -195,9 +195,7 @@ std::string format_constraint(const CatalogConstraint& constraint, bool is_prett
   }
   if (const std::optional<std::string> test = format_list_test(constraint, is_pretty))
     return fmt::format("CHECK ({}){}", *test, validity);
-  return format_check(constraint.entry,
-                      constraint.entry.source.empty() ? definition.condition_sql : constraint.entry.source,
-                      is_pretty);
+  return format_check(constraint.entry, constraint.entry.source, is_pretty);
 }
 
 std::string format_check(const CatalogEntry& entry, std::string_view condition, bool is_pretty) {

@@ -9,7 +9,9 @@
 #include "dialect/signatures/overloads.h"
 #include "dialect/signatures/volatility.h"
 #include "dialect/syntax/identifiers.h"
+#include "dialect/syntax/parsed_names.h"
 #include "dialect/syntax/statement_parsers.h"
+#include "dialect/syntax/string_forms.h"
 #include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
@@ -29,7 +31,9 @@ TokenRange find_temporary_keyword(const TokenCursor& cursor) {
 
 // Adds an edit that removes the ON COMMIT clause. Returns whether that is ON COMMIT DROP.
 bool remove_commit_action(const TokenCursor& cursor, std::vector<TextEdit>& edits) {
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+  TokenCursor clauses = cursor;
+  for (clauses.set_index(0); !clauses.is_at_end() && !clauses.peek_token().is("AS"); skip_term(clauses)) {
+    const uint32_t index = clauses.get_index();
     if (!cursor.get_token(index).is("ON") || !cursor.get_token(index + 1).is("COMMIT")) continue;
     const Token& action = cursor.get_token(index + 2);
     if (!action.is_any({"DROP", "PRESERVE"}))
@@ -38,20 +42,6 @@ bool remove_commit_action(const TokenCursor& cursor, std::vector<TextEdit>& edit
     return action.is("DROP");
   }
   return false;
-}
-
-// The executor would look a computed name up in `public`.
-void check_sequence_arguments(const TokenCursor& cursor) {
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    const Token& argument = cursor.get_token(index + 2);
-    const bool is_literal =
-        argument.kind == TokenKind::kString && cursor.get_token(index + 3).is_any({")", ",", "::"});
-    if (cursor.get_token(index).is_any({"nextval", "setval", "currval", "pg_get_serial_sequence"}) &&
-        cursor.get_token(index + 1).is("(") && !is_literal &&
-        !argument.is_any({"pg_get_serial_sequence", "pg_catalog"}))
-      cursor.throw_unsupported(index, "a computed name of a sequence under this search_path",
-                               "Write the name as a string.");
-  }
 }
 
 // False for a statement that stores its calls, or only names functions.
@@ -92,7 +82,7 @@ bool NameQualifier::has_object(NameRole role, const std::string& stored_name) {
       role == NameRole::kRelation
           ? schema_.find_catalog_entry({kTable, kView, kIndex, kKey, kSequence}, stored_name)
       : role == NameRole::kType
-          ? schema_.find_catalog_entry({kEnum, kDomain}, stored_name)
+          ? schema_.find_catalog_entry({kEnum, kDomain, kTable, kView}, stored_name)
           : schema_.find_catalog_entry({role == NameRole::kFunction ? kFunction : kSchema}, stored_name);
   return existence_[std::move(key)] = entry.has_value();
 }
@@ -144,7 +134,7 @@ std::string NameQualifier::qualify_body(const SqlFunction& function, const TextW
   }
   const std::string bound_text = apply_text_edits(cursor, std::exchange(edits, {}));
   const TokenCursor bound_cursor(bound_text);
-  mark_function_calls(body, bound_cursor, edits);
+  mark_function_calls(body, bound_cursor, list_object_positions(bound_cursor), edits);
   std::string text = apply_text_edits(bound_cursor, edits);
   check_stored_calls(body, text);
   return text;
@@ -193,14 +183,14 @@ const NameQualifier::DependentFunctions& NameQualifier::get_dependent_functions(
 }
 
 void NameQualifier::mark_function_calls(const TextWithPath& statement, const TokenCursor& cursor,
+                                        std::span<const ObjectPosition> positions,
                                         std::vector<TextEdit>& edits) {
   const std::set<std::string>& names = get_dependent_functions(statement).stored_names;
-  for (uint32_t index = 0; !names.empty() && index < cursor.get_token_count(); ++index) {
+  for (const ObjectPosition& position : positions) {
+    if (names.empty() || position.role != NameRole::kFunction) continue;
+    const uint32_t begin = position.index;
+    const uint32_t index = position.has_schema ? begin + 2 : begin;
     const Token& token = cursor.get_token(index);
-    const uint32_t begin = cursor.get_token(index - 1).is(".") ? index - 2 : index;
-    if (!token.is_identifier() || !cursor.get_token(index + 1).is("(") ||
-        cursor.get_token(begin - 1).is_any({"INTO", "AS", "CALL", "COPY", "WITH"}))
-      continue;
     QualifiedName name{
         begin != index ? fold_identifier(cursor.get_token(begin))
                        : choose_schema(parse_path(statement), NameRole::kFunction, fold_identifier(token)),
@@ -251,9 +241,15 @@ void NameQualifier::check_stored_calls(const TextWithPath& statement, const std:
 
 std::string NameQualifier::qualify_names(const TextWithPath& statement) {
   const Path path = parse_path(statement);
-  const TokenCursor cursor(statement.text);
+  const std::string plain_text = simplify_string_forms(statement.text);
+  const TokenCursor cursor(plain_text);
+  const ParsedNames names = parse_names(cursor, TextSyntax::kStatement);
   const bool starts_with_public = !path.schemas.empty() && path.schemas.front() == kPublicSchema;
-  if (!starts_with_public) check_sequence_arguments(cursor);
+  // The executor would look such a name up in `public`.
+  if (!starts_with_public && !names.computed_sequence_indexes.empty())
+    cursor.throw_unsupported(names.computed_sequence_indexes.front(),
+                             "a computed name of a sequence under this search_path",
+                             "Write the name as a string.");
   if (cursor.get_token(0).is("DO")) {
     if (!starts_with_public) cursor.throw_unsupported(0, "DO under this search_path");
     check_do_body(cursor, [&](const std::string& name) {
@@ -270,7 +266,7 @@ std::string NameQualifier::qualify_names(const TextWithPath& statement) {
   bool is_temporary = !keyword.is_empty();
   if (is_temporary) edits.push_back({keyword, ""});
   std::vector<uint32_t> created_indexes;
-  for (const auto& [index, role, has_schema] : list_object_positions(cursor)) {
+  for (const auto& [index, role, has_schema] : names.objects) {
     const Token& token = cursor.get_token(index);
     if (has_schema) {
       const bool is_alias = fold_identifier(token) == kTemporarySchemaAlias && !path.temporary_schema.empty();
@@ -305,7 +301,7 @@ std::string NameQualifier::qualify_names(const TextWithPath& statement) {
   }
   const bool drops_on_commit = is_temporary && remove_commit_action(cursor, edits);
   const bool runs_calls = evaluates_calls(cursor);
-  if (runs_calls) mark_function_calls(statement, cursor, edits);
+  if (runs_calls) mark_function_calls(statement, cursor, names.objects, edits);
   std::ranges::sort(edits, {}, [](const TextEdit& edit) { return edit.range.begin; });
   std::string text = apply_text_edits(cursor, edits);
   if (runs_calls) check_stored_calls(statement, text);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "dialect/catalog/source_text.h"
 #include "dialect/catalog/sql_function.h"
@@ -49,7 +50,7 @@ class NameQualifier {
   const DependentFunctions& get_dependent_functions(const TextWithPath& statement);
   // Passes the path to each call of such a function, inside the name of its schema: see split_search_path.
   void mark_function_calls(const TextWithPath& statement, const TokenCursor& cursor,
-                           std::vector<TextEdit>& edits);
+                           std::span<const ObjectPosition> positions, std::vector<TextEdit>& edits);
   void check_stored_calls(const TextWithPath& statement, const std::string& qualified_text);
   bool has_object(NameRole role, const std::string& stored_name);
   // Returns the empty text if the name needs none.

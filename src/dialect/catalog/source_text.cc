@@ -5,29 +5,11 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/name_text.h"
 #include "dialect/syntax/identifiers.h"
-#include "dialect/syntax/keyword_names.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
-namespace {
-
-// False for a function, a type, a collation, a qualifier or a field of EXTRACT that has the column's name.
-bool is_column_reference(const TokenCursor& cursor, uint32_t index, std::string_view column) {
-  const Token& token = cursor.get_token(index);
-  const Token& next = cursor.get_token(index + 1);
-  if (!token.is_identifier() || !equals_ignoring_case(unquote_token(token), column)) return false;
-  if (token.kind == TokenKind::kWord && is_reserved_word(token) && !is_unreserved_keyword(token))
-    return false;
-  // The other such words are keywords in an expression only before a parenthesis.
-  if (token.is("ESCAPE") && index > 0 && !is_keyword_name(cursor, index)) return false;
-  return !next.is_any({"(", "."}) && next.kind != TokenKind::kString &&
-         !cursor.get_token(index - 1).is_any({"::", "AS", "COLLATE"}) &&
-         !(next.is("FROM") && cursor.get_token(index - 2).is("EXTRACT"));
-}
-
-}  // namespace
 
 void skip_term(TokenCursor& cursor) {
   std::vector<std::string_view> closers;
@@ -72,23 +54,27 @@ std::string normalize_expression(std::string_view expression) {
   return text;
 }
 
-bool reads_column(std::string_view expression, std::string_view column) {
-  const TokenCursor cursor(expression);
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    if (is_column_reference(cursor, index, column)) return true;
+// In SQLite's expressions without subqueries, operands and operators alternate. Every keyword that a name
+// could equal stands in the position of an operator, or precedes a parenthesis.
+bool reads_column(std::string_view translation, std::string_view column) {
+  bool expects_operand = true;
+  for (TokenCursor cursor(translation); !cursor.is_at_end();) {
+    const Token& token = cursor.read_token();
+    const Token& next = cursor.peek_token();
+    if (token.kind == TokenKind::kOperator) {
+      expects_operand = !token.is(")");
+    } else if (!expects_operand) {
+      if (token.is("AS")) skip_terms_until(cursor, {});
+      if (token.is("COLLATE")) cursor.read_token();
+      expects_operand = !token.is_any({"AS", "COLLATE", "END", "ISNULL", "NOTNULL", "NOT", "NULL"});
+    } else if (!token.is_any({"NOT", "CASE", "WHEN", "DISTINCT", "FROM"})) {
+      if (token.is_identifier() && !token.is("NULL") && !next.is_any({"(", "."}) &&
+          equals_ignoring_case(unquote_token(token), column))
+        return true;
+      expects_operand = false;
+    }
   }
   return false;
-}
-
-std::string rename_column_references(std::string_view expression, std::string_view column,
-                                     std::string_view new_name) {
-  const TokenCursor cursor(expression);
-  std::vector<TextEdit> edits;
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    if (is_column_reference(cursor, index, column))
-      edits.push_back({{index, index + 1}, quote_identifier(new_name)});
-  }
-  return apply_text_edits(cursor, edits);
 }
 
 std::vector<uint32_t> list_source_indexes(const TokenCursor& cursor) {

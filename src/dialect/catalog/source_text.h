@@ -17,10 +17,8 @@ TokenRange skip_terms_until(TokenCursor& cursor, std::initializer_list<std::stri
 // Returns `expression` without comments, line breaks, enclosing parentheses and needless quotes.
 std::string normalize_expression(std::string_view expression);
 
-// These take an expression of one table's columns, such as a check or an index's key.
-bool reads_column(std::string_view expression, std::string_view column);
-std::string rename_column_references(std::string_view expression, std::string_view column,
-                                     std::string_view new_name);
+// `translation` is SQLite's text of an expression of one table's columns, such as a check or an index's key.
+bool reads_column(std::string_view translation, std::string_view column);
 
 // The indexes of the tokens that name the tables, views and common tables of a query, without their schemas.
 std::vector<uint32_t> list_source_indexes(const TokenCursor& cursor);

@@ -28,6 +28,8 @@ std::vector<FunctionParameter> read_parameters(TokenCursor& cursor) {
         parse_written_type(cursor.get_text(range)).type == Type::kUnknown)
       parameter.name = fold_identifier(cursor.get_token(range.begin++));
     parameter.type_sql = cursor.get_text(range);
+    parameter.type_index = range.begin;
+    parameter.default_index = range.end + 1;
     if (cursor.accept_any({"DEFAULT", "="}))
       parameter.default_sql = cursor.get_text(skip_terms_until(cursor, {","}));
   }
@@ -45,6 +47,7 @@ void read_result_type(TokenCursor& cursor, SqlFunction& function) {
     cursor.throw_unsupported(cursor.get_index(),
                              fmt::format("a function that returns {}", cursor.peek_token().text),
                              "Use a procedure, a trigger with a body, or RETURNS TABLE.");
+  function.result_index = cursor.get_index();
   function.result_sql = cursor.get_text(skip_terms_until(
       cursor, {"AS", "RETURN", "BEGIN", "LANGUAGE", "IMMUTABLE", "STABLE", "VOLATILE", "STRICT", "CALLED",
                "RETURNS", "SECURITY", "PARALLEL", "COST", "ROWS", "SET", "LEAKPROOF"}));
@@ -61,10 +64,11 @@ void read_option(TokenCursor& cursor, SqlFunction& function) {
     } while (cursor.accept_token(","));
     function.search_path = format_identifiers(schemas);
   } else if (cursor.accept_token("RETURN")) {
+    function.body_index = cursor.get_index();
     function.body = fmt::format("SELECT {}", cursor.get_text(skip_terms_until(cursor, {})));
   } else if (cursor.accept_sequence({"BEGIN", "ATOMIC"})) {
     const std::string_view prefix = cursor.accept_token("RETURN") ? "SELECT " : "";
-    const uint32_t begin = cursor.get_index();
+    const uint32_t begin = function.body_index = cursor.get_index();
     while (!cursor.accept_sequence({";", "END"})) cursor.read_token();
     function.body = fmt::format("{}{}", prefix, cursor.get_text({begin, cursor.get_index() - 2}));
   } else if (cursor.accept_token("LANGUAGE")) {
@@ -112,7 +116,7 @@ SqlFunction parse_sql_function(const CatalogEntry& entry) {
 
 std::string format_parameters(std::span<const FunctionParameter> parameters, bool has_defaults) {
   std::vector<std::string> items;
-  for (const auto& [name, type_sql, default_sql] : parameters) {
+  for (const auto& [name, type_sql, default_sql, type_index, default_index] : parameters) {
     std::string& item =
         items.emplace_back(name.empty() ? type_sql : format_identifier(name) + " " + type_sql);
     if (has_defaults && !default_sql.empty()) item += " DEFAULT " + default_sql;

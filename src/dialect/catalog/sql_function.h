@@ -11,6 +11,9 @@ struct FunctionParameter {
   std::string name;  // May be empty.
   std::string type_sql;
   std::string default_sql;
+  // The first tokens of those two in the definition.
+  uint32_t type_index = 0;
+  uint32_t default_index = 0;
 };
 
 struct SqlFunction {
@@ -24,6 +27,9 @@ struct SqlFunction {
   bool has_string_body = false;            // Its names are looked up at each call.
   std::optional<std::string> search_path;  // Of SET search_path.
   std::string query;                       // The one statement of `body`.
+  // The first tokens of `result_sql`, and of a body other than a string behind its RETURN or BEGIN ATOMIC.
+  uint32_t result_index = 0;
+  uint32_t body_index = 0;
 };
 
 // `cursor` is at the parameter list. Throws SqlException, with 0A000 for a function that is more than one

@@ -96,6 +96,7 @@ struct IndexDefinition {
   bool has_equal_nulls = false;
   std::string method = "btree";
 
+  // Of a translation.
   bool reads_column(std::string_view column) const;
 };
 

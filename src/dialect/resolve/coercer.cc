@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/typed_literals.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -136,6 +137,8 @@ bool Coercer::needs_session_zone(const Expression& expression, Type target) cons
 void Coercer::convert_to(Expression& expression, const DeclaredType& target, CastContext context) {
   if (target.type == kUnknown) return expose_to_sqlite(expression);
   check_cast(expression, target, context);
+  if (expression.is_flexible)
+    report_literal_type(cursor_.get_token(skip_parentheses(expression).token_index), target);
   if (convert_catalog_value(expression, target.type)) return;
   // PostgreSQL casts a CHAR(n) through its output, and the input of these types does not ignore the padding.
   if (target.type == kBytea || target.type == kJson || target.type == kUuid) restore_padding(expression);

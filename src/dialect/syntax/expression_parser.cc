@@ -67,6 +67,9 @@ void Parser::allow_keyword_names() {
 
 bool Parser::is_at_name(uint32_t distance) const {
   const Token& token = cursor_.peek_token(distance);
+  // A source may be a bare expression.
+  if (names_ != nullptr && cursor_.get_index() + distance == 0 && is_unreserved_keyword(token))
+    return !cursor_.get_token(1).is("(");
   return (token.is_identifier() && !is_reserved_word(token)) ||
          (allows_keyword_names_ && is_keyword_name(cursor_, cursor_.get_index() + distance));
 }
@@ -94,6 +97,7 @@ void Parser::finish_expression(Expression& expression) {
   }
   check_expression_depth(expression.depth);
   max_depth_ = std::max(max_depth_, expression.depth);
+  if (names_ != nullptr) record_expression(expression);
 }
 
 void Parser::parse_expressions(std::vector<Expression>& expressions) {
@@ -140,6 +144,7 @@ std::string Parser::parse_cast_type(Expression& expression) {
     expression.type.declared = {cursor_.accept_sequence({"[", "]"}) ? Type::kIntervalArray : Type::kInterval};
     return parse_interval_modifiers();
   } else {
+    record_object(cursor_.get_index(), NameRole::kType);
     expression.type.declared = cursor_.read_type();
   }
   return "";
@@ -157,7 +162,9 @@ void Parser::parse_typed_literal(Expression& expression) {
 
 void Parser::parse_primary(Expression& expression) {
   const Token& token = cursor_.peek_token();
-  if (is_literal(token)) {
+  if (const auto form = string_form_ends_.find(cursor_.get_index()); form != string_form_ends_.end()) {
+    cursor_.set_index(form->second);
+  } else if (is_literal(token)) {
     cursor_.read_token();
   } else if (token.kind == TokenKind::kParameter || token.kind == TokenKind::kNamedParameter) {
     expression.kind = ExpressionKind::kParameter;
@@ -166,6 +173,7 @@ void Parser::parse_primary(Expression& expression) {
     parse_parenthesized(expression);
     if (const std::string_view record = cursor_.get_text(cursor_.get_range_from(expression.range.begin));
         cursor_.accept_token(".")) {
+      if (cursor_.peek_token().is("*")) record_column_set_use();
       add_lowering(expression.range.begin,
                    fmt::format(R"("?field"({}, {}))", record,
                                cursor_.accept_token("*") ? "'*'" : quote_literal(cursor_.read_name())));
@@ -277,7 +285,9 @@ void Parser::parse_name(Expression& expression) {
   const bool has_arguments = cursor_.peek_token().is("(");
   expression.kind = is_niladic || has_arguments ? ExpressionKind::kFunction : ExpressionKind::kColumn;
   expression.arguments_end = cursor_.get_index();
-  if (has_arguments) parse_call(expression);
+  if (!has_arguments) return;
+  record_object(begin, NameRole::kFunction);
+  parse_call(expression);
 }
 
 void Parser::parse_call(Expression& expression) {

@@ -39,6 +39,7 @@ void Parser::parse_joins(QueryBlock& block) {
 // `left` starts at the token `begin`.
 TableReference Parser::parse_join_chain(TableReference left, uint32_t begin, size_t& table_count) {
   uint32_t open_join_index = 0;  // Of the right side of the last join that lacks its condition.
+  size_t open_join_count = 0;
   while (is_at_join()) {
     Join join{.left = std::move(left), .range = {begin}};
     while (!cursor_.accept_token("JOIN")) {
@@ -47,18 +48,27 @@ TableReference Parser::parse_join_chain(TableReference left, uint32_t begin, siz
       join.preserves_left |= keyword.is_any({"LEFT", "FULL"});
       join.preserves_right |= keyword.is_any({"RIGHT", "FULL"});
       join.is_natural |= keyword.is("NATURAL");
-      if (keyword.is("NATURAL")) rewriter_.replace_token(cursor_.get_index() - 1, "");
+      if (!keyword.is("NATURAL")) continue;
+      rewriter_.replace_token(cursor_.get_index() - 1, "");
+      record_column_set_use();
     }
     const uint32_t right_index = cursor_.get_index();
     join.right = parse_table_reference(table_count);
-    if (!is_at_join_condition() && !join.is_natural && !cursor_.get_token(right_index - 2).is("CROSS"))
+    if (!is_at_join_condition() && !join.is_natural && !cursor_.get_token(right_index - 2).is("CROSS")) {
       open_join_index = right_index;
+      ++open_join_count;
+    }
     left = parse_join_condition(std::move(join));
   }
   // In "a JOIN b JOIN c ON x ON y", the later joins form the right side of the first.
   if (open_join_index != 0 && is_at_join_condition()) {
     const TokenRange right = cursor_.get_range_from(open_join_index);
-    restart_translation(cursor_, {{right, fmt::format("({})", cursor_.get_text(right))}});
+    restart_unless_recording({{right, fmt::format("({})", cursor_.get_text(right))}});
+    // Each condition completes one of the open joins.
+    while (is_at_join_condition() && open_join_count-- > 0) {
+      left = parse_join_condition({std::move(left)});
+      if (is_at_join()) left = parse_join_chain(std::move(left), begin, table_count);
+    }
   }
   return left;
 }
@@ -75,6 +85,7 @@ TableReference Parser::parse_join_condition(Join join) {
       join.condition = parse_expression();
     } else {
       join.using_columns = cursor_.read_name_list();
+      record_references(&ParsedNames::columns, cursor_.get_range_from(begin + 1));
       check_column_count(join.using_columns.size());
       rewriter_.erase_range(cursor_.get_range_from(begin));
     }
@@ -93,7 +104,8 @@ TableReference Parser::parse_table_reference(size_t& table_count) {
   if (const uint32_t index = cursor_.get_index() + (cursor_.peek_token(1).is(".") ? 2 : 0);
       cursor_.get_token(index).is("pg_available_extensions") && cursor_.get_token(index + 1).is("(") &&
       cursor_.get_token(index + 2).is(")"))
-    restart_translation(cursor_, {{{index, index + 3}, "pg_available_extensions"}});
+    restart_unless_recording({{{index, index + 3}, "pg_available_extensions"}});
+  const bool is_enclosed = cursor_.peek_token().is("(") && !is_at_subquery();
   if (is_at_subquery()) {
     table.query = parse_subquery();
   } else if (cursor_.accept_token("(")) {
@@ -114,9 +126,13 @@ TableReference Parser::parse_table_reference(size_t& table_count) {
   }
   if (!table.arguments.empty() && cursor_.peek_token().is("WITH") && cursor_.peek_token(1).is("ORDINALITY")) {
     const TokenRange call = cursor_.get_range_from(table.name_range.begin);
-    restart_translation(cursor_, {{call, fmt::format("ROWS FROM ({})", cursor_.get_text(call))}});
+    restart_unless_recording({{call, fmt::format("ROWS FROM ({})", cursor_.get_text(call))}});
+    cursor_.accept_sequence({"WITH", "ORDINALITY"});
   }
+  const uint32_t alias_index = cursor_.get_index();
   parse_table_alias(table);
+  if (!is_enclosed) record_table(table, /*is_target=*/false);
+  if (is_enclosed && cursor_.get_index() != alias_index) record_column_set_use();
   refuse_keywords({"TABLESAMPLE"});
   parse_index_hint();
   return table;
@@ -142,14 +158,17 @@ void Parser::parse_function_table(TableReference& table) {
              cursor_.peek_token(2).is("NULL") && cursor_.peek_token(3).is("::")) {
     table.name = cursor_.read_name();
     cursor_.accept_sequence({"(", "NULL", "::"});
-    table.row_type_name = parse_table_name().name;
+    const TableReference row_type = parse_table_name();
+    record_row_type(row_type);
+    table.row_type_name = row_type.name;
     cursor_.expect_token(",");
     table.calls.push_back(parse_expression());
     cursor_.expect_token(")");
     table.name_range = cursor_.get_range_from(begin);
     // The type record needs a list of columns, as json_to_record does.
-    if (table.row_type_name == "record") lower_populated_call(table, "", cursor_);
-    return;
+    if (table.row_type_name != "record") return;
+    if (names_ == nullptr) lower_populated_call(table, "", cursor_);
+    return parse_record_definition(table);
   } else {
     table.calls.push_back(parse_prefix());
   }

@@ -1,4 +1,4 @@
-// Finds the names of objects in a client's statement by its tokens, for edits of its text before translation.
+// The names of objects in a client's statement, for edits of its text before translation.
 #pragma once
 
 #include "dialect/syntax/token_cursor.h"
@@ -8,8 +8,8 @@ namespace quorate::sql {
 enum class NameRole : uint8_t {
   kRelation,
   kRelationText,  // A string that names a relation, as in nextval('s').
-  kType,          // It may be built in.
-  kFunction,      // It may be built in, or be no function at all.
+  kType,          // It may be built in, or be a relation's row type.
+  kFunction,      // It may be built in.
   kCreated,       // The subject of CREATE, unless that is an index or a trigger.
 };
 
@@ -19,7 +19,7 @@ struct ObjectPosition {
   bool has_schema = false;
 };
 
-// In ascending order. A reference to a common table is left out.
+// In ascending order. A reference to a common table is left out. See parse_names.
 std::vector<ObjectPosition> list_object_positions(const TokenCursor& cursor);
 
 }  // namespace quorate::sql

@@ -223,7 +223,8 @@ void Parser::parse_in_list(Expression& expression) {
     expression.kind = ExpressionKind::kInQuery;
     expression.query = std::make_unique<Query>();
     TableReference& table = expression.query->blocks.emplace_back().tables.emplace_back(parse_table_name());
-    if (cursor_.peek_token().is("(")) table.arguments = parse_argument_list();
+    if (!cursor_.peek_token().is("(")) return record_row_type(table);
+    table.arguments = parse_argument_list();
   }
 }
 

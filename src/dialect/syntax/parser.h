@@ -1,7 +1,9 @@
 #pragma once
+#include <map>
 #include <variant>
 
 #include "dialect/syntax/lowering.h"
+#include "dialect/syntax/parsed_names.h"
 #include "dialect/syntax/syntax.h"
 
 namespace quorate::sql {
@@ -15,6 +17,9 @@ class Parser {
   // Accepts and quotes names that only SQLite reserves: COMMIT, INDEX, TRANSACTION, and any word as the alias
   // of a result column after AS. Call it before parsing.
   void allow_keyword_names();
+  // Makes the parser append the names that it finds to `names`. It then reads the text as it is written, and
+  // requests no lowering. Call it before parsing.
+  void record_names(ParsedNames& names);
 
   Expression parse_expression() { return parse_binary(kOr); }
   std::vector<Expression> parse_argument_list();
@@ -38,6 +43,8 @@ class Parser {
   TableDefinition parse_table_definition();
   // A column with its constraints, or a constraint of the table.
   void parse_table_element(TableDefinition& table);
+  // Any parenthesized options behind AS IDENTITY. The executor applies them.
+  void skip_identity_options();
 
  private:
   // PostgreSQL's, from the loosest to the tightest.
@@ -69,6 +76,33 @@ class Parser {
    private:
     Parser& parser_;
   };
+
+  // Starts a block of ParsedNames, which lasts while it exists.
+  class BlockScope {
+   public:
+    explicit BlockScope(Parser& parser)
+        : parser_(parser), outer_number_(std::exchange(parser.block_number_, ++parser.block_count_)) {}
+    ~BlockScope() { parser_.block_number_ = outer_number_; }
+
+   private:
+    Parser& parser_;
+    uint32_t outer_number_;
+  };
+
+  // name_recording.cc
+  void restart_unless_recording(std::vector<SourceEdit> edits) const;
+  void record_object(uint32_t index, NameRole role);
+  // The cursor is behind the alias of `table`.
+  void record_table(const TableReference& table, bool is_target);
+  void record_row_type(const TableReference& table);
+  // The cursor is at the end of the query or write that defines `tables`.
+  void record_common_tables(std::span<const CommonTable> tables);
+  // Appends each name in `range` to `list`.
+  void record_references(std::vector<ReferenceUse> ParsedNames::* list, TokenRange range);
+  void record_column_set_use();
+  // Needs `names_`.
+  void record_expression(const Expression& expression);
+  void skip_command_options();
 
   // operator_parser.cc
   Precedence get_precedence() const;
@@ -159,6 +193,7 @@ class Parser {
 
   // write_parser.cc
   Write parse_write();
+  Write parse_write_clauses();
   TableReference parse_truncate_target();
   void parse_target(Write& write);
   void parse_insert(Write& write);
@@ -183,6 +218,10 @@ class Parser {
   size_t nesting_ = 0;
   size_t window_count_ = 0;
   uint32_t max_depth_ = 0;  // Of the expressions inside the operand that is being parsed.
+  ParsedNames* names_ = nullptr;
+  std::map<uint32_t, uint32_t> string_form_ends_;  // With `names_`: by the index of the form's first token.
+  uint32_t block_number_ = 0;
+  uint32_t block_count_ = 0;
 };
 
 // Whether `token` is a keyword that SQLite does not take for an identifier.

@@ -70,6 +70,7 @@ std::variant<Query, Write> Parser::parse_data_statement() {
     return query;
   }
   Write write = parse_write();
+  record_common_tables(query.common_tables);
   write.common_tables = std::move(query.common_tables);
   return write;
 }
@@ -153,6 +154,7 @@ std::optional<SetOperator> Parser::parse_set_operator() {
 }
 
 void Parser::parse_query_blocks(Query& query) {
+  const BlockScope final_clauses(*this);
   for (std::optional next = SetOperator::kUnionAll; next; next = parse_set_operator()) {
     if (query.blocks.size() == kMaxSetOperandCount) {
       throw SqlException(sqlstate::kProgramLimitExceeded,
@@ -179,9 +181,11 @@ void Parser::parse_query_blocks(Query& query) {
     query.has_limit_clause = cursor_.get_index() != index;
   }
   query.range.end = cursor_.get_index();
+  record_common_tables(query.common_tables);
 }
 
 QueryBlock Parser::parse_query_block(bool is_first) {
+  const BlockScope scope(*this);
   QueryBlock block;
   if (cursor_.accept_token("VALUES")) {
     do {
@@ -191,6 +195,8 @@ QueryBlock Parser::parse_query_block(bool is_first) {
   }
   if (cursor_.peek_token().is("(")) return parse_parenthesized_operand(is_first);
   if (cursor_.accept_token("TABLE")) {
+    if (names_ != nullptr) names_->table_command_indexes.push_back(cursor_.get_index() - 1);
+    record_column_set_use();
     add_lowering(cursor_.get_index() - 1, "SELECT * FROM");
     parse_joins(block);
     return block;
@@ -248,6 +254,7 @@ void Parser::parse_result_items(QueryBlock& block) {
         rewriter_.replace_token(alias_index, quote_identifier(*item.name));
     }
     item.range.end = cursor_.get_index();
+    if (names_ != nullptr && !item.expression) names_->stars.push_back({item.range, block_number_});
     block.items.push_back(std::move(item));
     check_column_count(block.items.size());
   } while (cursor_.accept_token(","));
@@ -264,6 +271,7 @@ std::optional<std::string> Parser::parse_alias() {
   const bool starts_clause =
       is_at_join() || token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR", "TABLESAMPLE"}) ||
       (token.is("WITH") && cursor_.peek_token(1).is_any({"NO", "DATA", "CHECK", "LOCAL", "CASCADED"})) ||
+      (token.is("WITH") && cursor_.peek_token(2).is_any({"request_id", "priority"})) ||
       (token.is("WINDOW") && cursor_.peek_token(2).is("AS"));
   if (token.kind == TokenKind::kString || (is_at_name() && !starts_clause)) return cursor_.read_name();
   return std::nullopt;

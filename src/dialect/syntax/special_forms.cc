@@ -280,6 +280,7 @@ void Parser::parse_record_definition(const TableReference& table) {
   do {
     const std::string name = cursor_.read_folded_name();
     const uint32_t type_index = cursor_.get_index();
+    record_object(type_index, NameRole::kType);
     const DeclaredType type = cursor_.read_type();
     const Type element_type = get_element_type(type.type);
     // A cast would cut a text that does not fit.
@@ -301,6 +302,7 @@ void Parser::parse_record_definition(const TableReference& table) {
                                 quote_identifier(name)));
   } while (cursor_.accept_token(","));
   cursor_.expect_token(")");
+  if (names_ != nullptr) return;
   const std::string source = fmt::format(R"("?objects"(CAST({} AS {}), {}))",
                                          cursor_.get_text(table.calls.front().operands.front().range),
                                          json_type, table.name.ends_with("set"));

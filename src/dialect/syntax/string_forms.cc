@@ -46,7 +46,7 @@ std::string format_name_array(const std::string& text, std::string_view type_nam
 
 }  // namespace
 
-void lower_string_forms(const TokenCursor& cursor) {
+std::vector<SourceEdit> list_string_form_edits(const TokenCursor& cursor) {
   std::vector<SourceEdit> edits;
   for (uint32_t begin = 0, index = 1; index < cursor.get_token_count(); begin = index++) {
     const Token& first = cursor.get_token(begin);
@@ -82,7 +82,19 @@ void lower_string_forms(const TokenCursor& cursor) {
     }
     edits.push_back({{begin, index}, std::move(text)});
   }
-  if (!edits.empty()) restart_translation(cursor, std::move(edits));
+  return edits;
+}
+
+void lower_string_forms(const TokenCursor& cursor) {
+  if (std::vector<SourceEdit> edits = list_string_form_edits(cursor); !edits.empty())
+    restart_translation(cursor, std::move(edits));
+}
+
+std::string simplify_string_forms(std::string_view text) {
+  const TokenCursor cursor(text);
+  std::vector<SourceEdit> edits = list_string_form_edits(cursor);
+  return edits.empty() ? std::string(text)
+                       : apply_edits(cursor, {0, cursor.get_token_count()}, std::move(edits));
 }
 
 }  // namespace quorate::sql

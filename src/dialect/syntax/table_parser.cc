@@ -48,8 +48,7 @@ TableDefinition Parser::parse_table_definition() {
   } while (cursor_.accept_token(","));
   // SQLite takes a table's constraints only behind its columns.
   if (is_reordered)
-    restart_translation(cursor_,
-                        {{cursor_.get_range_from(begin), fmt::to_string(fmt::join(elements, ", "))}});
+    restart_unless_recording({{cursor_.get_range_from(begin), fmt::to_string(fmt::join(elements, ", "))}});
   cursor_.expect_token(")");
   return table;
 }
@@ -73,13 +72,17 @@ void Parser::parse_column_definition(TableDefinition& table) {
       cursor_.accept_sequence({"INTERVAL", "SECOND"}) ||
       cursor_.accept_sequence({"INTERVAL", "DAY", "TO", "SECOND"})) {
     cursor_.accept_sequence({"(", "6", ")"});
-    restart_translation(cursor_, {{cursor_.get_range_from(type_begin), "INTERVAL"}});
+    restart_unless_recording({{cursor_.get_range_from(type_begin), "INTERVAL"}});
   }
   while (is_at_name() && !cursor_.peek_token().is("GENERATED")) cursor_.read_token();
   if (cursor_.accept_token(".")) cursor_.read_name();
   cursor_.skip_type_suffixes();
   cursor_.accept_token("ARRAY");
   column.type_range = cursor_.get_range_from(type_begin);
+  if (names_ != nullptr && !column.type_range.is_empty()) {
+    names_->column_types.push_back({type_begin - 1, type_begin, /*is_new=*/true});
+    record_object(type_begin, NameRole::kType);
+  }
   std::string type_name;
   for (uint32_t index = type_begin; index < cursor_.get_index(); ++index) {
     type_name += unquote_token(cursor_.get_token(index)) + " ";
@@ -117,7 +120,7 @@ void Parser::parse_generated_clause(ColumnDefinition& column) {
     cursor_.accept_sequence({"GENERATED", "BY", "DEFAULT"});
   cursor_.expect_token("AS");
   if (cursor_.accept_token("IDENTITY")) {
-    if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();  // The executor applies these options.
+    skip_identity_options();
     column.identity_range = cursor_.get_range_from(begin);
     return;
   }
@@ -192,6 +195,7 @@ void Parser::parse_references(Constraint& constraint) {
   const uint32_t begin = cursor_.get_index();
   constraint.kind = ConstraintKind::kForeignKey;
   cursor_.expect_token("REFERENCES");
+  record_object(cursor_.get_index(), NameRole::kRelation);
   constraint.referenced_table = parse_table_name().name;
   if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
   while (cursor_.accept_token("MATCH") || cursor_.accept_sequence({"ON", "DELETE"}) ||

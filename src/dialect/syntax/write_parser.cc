@@ -19,6 +19,16 @@ const std::string* find_repeated_name(const std::vector<std::string>& names) {
 }  // namespace
 
 Write Parser::parse_write() {
+  const BlockScope scope(*this);
+  Write write = parse_write_clauses();
+  if (names_ != nullptr) {
+    names_->writes.push_back({cursor_.get_range_from(write.first_token_index),
+                              write.source != nullptr ? write.source->range : TokenRange(), block_number_});
+  }
+  return write;
+}
+
+Write Parser::parse_write_clauses() {
   Write write;
   const uint32_t begin = cursor_.get_index();
   write.first_token_index = begin;
@@ -50,6 +60,7 @@ Write Parser::parse_write() {
   }
   parse_where(write.block);
   write.block.source_range.end = cursor_.get_index();
+  skip_command_options();
   if (cursor_.accept_token("RETURNING")) parse_result_items(write.block);
   const auto is_star = [](const ResultItem& item) { return !item.expression && !item.name; };
   if (write.is_delete && !write.block.tables.empty() && std::ranges::any_of(write.block.items, is_star))
@@ -64,6 +75,7 @@ TableReference Parser::parse_truncate_target() {
   if (cursor_.peek_token(1).is_identifier() && cursor_.accept_token("ONLY"))
     rewriter_.replace_token(cursor_.get_index() - 1, "");
   TableReference target = parse_table_name();
+  record_table(target, /*is_target=*/true);
   const uint32_t options_index = cursor_.get_index();
   if (cursor_.accept_token(","))
     cursor_.throw_unsupported(options_index, "TRUNCATE of several tables",
@@ -87,6 +99,7 @@ void Parser::parse_target(Write& write) {
     write.target.alias_range = cursor_.get_range_from(alias_index);
     rewriter_.replace_range(write.target.alias_range, "AS " + quote_identifier(write.target.alias));
   }
+  record_table(write.target, /*is_target=*/true);
   parse_index_hint();
 }
 
@@ -94,7 +107,9 @@ void Parser::parse_insert(Write& write) {
   if (cursor_.accept_token("OR")) cursor_.read_token();
   cursor_.expect_token("INTO");
   parse_target(write);
+  const uint32_t list_index = cursor_.get_index();
   if (cursor_.peek_token().is("(") && !is_at_subquery()) write.columns = cursor_.read_name_list();
+  record_references(&ParsedNames::target_columns, cursor_.get_range_from(list_index));
   if (const std::string* name = find_repeated_name(write.columns)) {
     cursor_.throw_error(write.target.name_range.end, sqlstate::kDuplicateColumn,
                         fmt::format("column \"{}\" specified more than once", *name));
@@ -154,6 +169,7 @@ void Parser::parse_merge(Write& write) {
                           "unreachable WHEN clause specified after unconditional WHEN clause");
     write.merge_clauses.push_back(std::move(clause));
   } while (cursor_.peek_token().is("WHEN"));
+  skip_command_options();
   if (cursor_.accept_token("RETURNING")) parse_result_items(write.block);
   write.block.range = cursor_.get_range_from(write.first_token_index);
 }
@@ -199,8 +215,10 @@ void Parser::parse_assignments(Write& write) {
   std::vector<std::string> names;
   do {
     Assignment assignment;
+    const uint32_t target_index = cursor_.get_index();
     assignment.columns =
         cursor_.peek_token().is("(") ? cursor_.read_name_list() : std::vector{cursor_.read_name()};
+    record_references(&ParsedNames::target_columns, cursor_.get_range_from(target_index));
     if (const uint32_t name_index = cursor_.get_index() - 1; cursor_.accept_token("[")) {
       const std::string_view subscript = parse_source();
       if (!cursor_.accept_sequence({"]", "="}))

@@ -4,10 +4,12 @@
 
 #include <ranges>
 
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/parser.h"
+#include "dialect/syntax/string_forms.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/schema/bound_functions.h"
 #include "sql/schema/definition_checks.h"
@@ -184,9 +186,9 @@ void discard_trigger_sources(TransactionContext& context, const std::string& tab
 }  // namespace
 
 void record_source(TransactionContext& context, CatalogEntry entry, std::string_view source) {
-  entry.source = source;
+  entry.source = simplify_string_forms(source);
   entry.properties.erase(property::kTimeZone);
-  if (!context.time_zone.empty() && contains_character(source, '\''))
+  if (!context.time_zone.empty() && source.find_first_of("'$") != std::string_view::npos)
     entry.properties[property::kTimeZone] = context.time_zone;
   context.schema.get_store().update_entry(entry);
 }
@@ -258,9 +260,15 @@ void follow_column_change(TransactionContext& context, const CatalogEntry& table
   discard_trigger_sources(context, table.name, column);
   for (CatalogEntry entry : children) {
     if ((entry.kind != kColumn && entry.kind != kConstraint && entry.kind != kIndex) ||
-        !reads_column(entry.source, column))
+        !has_name(entry.source, column))
       continue;
-    entry.source = rename_column_references(entry.source, column, new_name);
+    const TokenCursor cursor(entry.source);
+    const std::optional<ParsedNames> names = find_names(cursor, get_source_syntax(entry.kind));
+    std::vector<TextEdit> edits;
+    for (const ReferenceUse& use : names ? names->columns : std::vector<ReferenceUse>()) {
+      if (has_last_name(cursor, use, column)) edits.push_back({use.range, quote_identifier(new_name)});
+    }
+    entry.source = names ? apply_text_edits(cursor, edits) : "";
     context.schema.get_store().update_entry(entry);
   }
 }

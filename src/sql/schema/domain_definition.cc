@@ -3,10 +3,12 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/domains.h"
 #include "dialect/catalog/enums.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/catalog/typed_literals.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
-#include "dialect/syntax/object_positions.h"
+#include "dialect/syntax/string_forms.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dependents.h"
@@ -44,11 +46,12 @@ void add_check(TransactionContext& context, const CatalogEntry& domain, std::str
   CatalogEntry check{.kind = kConstraint,
                      .parent_oid = domain.oid,
                      .name = std::move(name),
-                     .source = std::string(condition)};
+                     .source = simplify_string_forms(condition)};
   if (has_token(condition, [](const Token& token, const Token&) { return token.is("SELECT"); }))
     throw SqlException(sqlstate::kFeatureNotSupported, "cannot use subquery in check constraint");
   translate_generated_definition(
       context, "SELECT 1 WHERE " + format_domain_condition(check, "(" + domain.source + ")"));
+  check.source = pin_time_constants(context.schema, domain, check);
   if (!is_valid) check.properties[property::kNotValid];
   store.add_entry(check);
   for (const auto& [table, column] : list_domain_columns(context, domain, "add a constraint to the domain"))
@@ -89,20 +92,13 @@ void read_constraint(TransactionContext& context, const CatalogEntry& domain, To
 
 // Appends the edits that replace each domain with its base type and its default.
 std::vector<TypedColumn> list_typed_columns(TransactionContext& context, TokenCursor& cursor,
-                                            std::vector<TextEdit>& edits) {
+                                            const ParsedNames& names, std::vector<TextEdit>& edits) {
   std::vector<TypedColumn> columns;
-  for (const auto& [index, role, has_schema] : list_object_positions(cursor)) {
-    if (role != NameRole::kType || cursor.get_token(index - 1).is_any({"::", "AS"})) continue;
-    const bool is_new = !cursor.get_token(index - 1).is("TYPE") ||
-                        cursor.get_token(index - 2).is_any({"(", ",", "ADD", "COLUMN", "EXISTS"});
-    if (is_new && cursor.get_token(index - 3).is_any({"ALTER", "RENAME", "DROP"}) &&
-        cursor.get_token(index - 2).is("COLUMN"))
-      continue;
-    const uint32_t name_index = index - (is_new ? 1 : cursor.get_token(index - 2).is("DATA") ? 4 : 2);
+  for (const auto& [name_index, index, is_new] : names.column_types) {
     const TypedColumn& column = columns.emplace_back(fold_identifier(cursor.get_token(name_index)),
                                                      find_domain(context.schema, cursor, index), is_new);
     if (!column.domain) continue;
-    const uint32_t end = index + (has_schema ? 3 : 1);
+    const uint32_t end = index + (cursor.get_token(index + 1).is(".") ? 3 : 1);
     cursor.set_index(end);
     std::string text = format_written_type(
         context.schema,
@@ -145,9 +141,10 @@ void create_domain(TransactionContext& context, TokenCursor& cursor) {
     const uint32_t begin = cursor.get_index();
     skip_term(cursor);
     skip_terms_until(cursor, {"CONSTRAINT", "NOT", "NULL", "CHECK", "COLLATE"});
-    const std::string value(cursor.get_text(cursor.get_range_from(begin)));
+    const std::string value = simplify_string_forms(cursor.get_text(cursor.get_range_from(begin)));
     translate_generated_definition(context, fmt::format("SELECT CAST({} AS {})", value, base_type));
-    domain.properties[property::kDomainDefault] = value;
+    domain.properties[property::kDomainDefault] =
+        pin_time_constants(context.schema, domain, {.kind = kColumn, .source = value});
     store.update_entry(domain);
   }
 }
@@ -178,7 +175,10 @@ std::vector<std::pair<CatalogEntry, CatalogEntry>> list_domain_columns(Transacti
       columns.emplace_back(*std::ranges::find(entries, entry.parent_oid, &CatalogEntry::oid), entry);
     if (!has_name(entry.source, split_stored_name(context.schema, domain.name).name)) continue;
     const TokenCursor source(entry.source);
-    for (const auto& [index, role, has_schema] : list_object_positions(source)) {
+    const ParsedNames names = find_names(source, get_source_syntax(entry.kind)).value_or(ParsedNames());
+    for (const auto& [index, role, has_schema] : names.objects) {
+      // A signature holds no copy of the checks.
+      if (entry.kind == kFunction && !source.get_token(index - 1).is_any({"::", "AS"})) continue;
       if (role == NameRole::kType &&
           find_domain(context.schema, source, index).value_or(CatalogEntry()).oid == domain.oid)
         throw_dependent_error(change, describe_kind(entry.kind), entry.name);
@@ -193,9 +193,10 @@ bool run_with_base_types(TransactionContext& context, std::string_view text,
   if (!store.has_table() || store.list_children(0, kDomain).empty()) return false;
   TokenCursor cursor(text);
   std::vector<TextEdit> edits;
-  std::vector<TypedColumn> columns = list_typed_columns(context, cursor, edits);
+  const ParsedNames names = parse_names(cursor, TextSyntax::kStatement);
+  std::vector<TypedColumn> columns = list_typed_columns(context, cursor, names, edits);
   if (columns.empty()) return false;
-  cursor.set_index(list_object_positions(cursor).front().index);
+  cursor.set_index(names.objects.front().index);
   const QualifiedName table_name = read_qualified_name(cursor);
   const auto find_column = [&](const TypedColumn& column) {
     const std::optional<CatalogEntry> table = store.find_entry({kTable}, table_name.get_stored_name());

@@ -2,9 +2,11 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/sql_function.h"
+#include "dialect/catalog/typed_literals.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/function_calls.h"
 #include "dialect/signatures/overloads.h"
+#include "dialect/syntax/string_forms.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
@@ -60,11 +62,16 @@ void create_function(TransactionContext& context, TokenCursor& cursor) {
     throw SqlException(sqlstate::kDuplicateFunction,
                        fmt::format("function {} already exists", quote_for_message(name.name)));
   const std::string change = fmt::format("replace function {}", quote_for_message(name.name));
-  const bool is_changed = entry && entry->source != cursor.get_text(cursor.get_range_from(begin));
+  const std::string source =
+      pin_time_constants(context.schema, {},
+                         {.kind = kFunction,
+                          .name = name.get_stored_name(),
+                          .source = simplify_string_forms(cursor.get_text(cursor.get_range_from(begin)))});
+  const bool is_changed = entry && entry->source != source;
   const std::vector<SchemaObject> users =
       is_changed ? list_function_users(context, *entry, change) : std::vector<SchemaObject>();
   if (!entry) entry = {.kind = kFunction, .name = name.get_stored_name()};
-  entry->source = cursor.get_text(cursor.get_range_from(begin));
+  entry->source = source;
   check_new_query(context, store.add_entry(*entry));
   retranslate_objects(context, users, change);
 }

@@ -6,11 +6,13 @@
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/request_ids/former_tables.h"
+#include "sql/schema/action_order.h"
 #include "sql/schema/bound_functions.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/index_constraint.h"
+#include "sql/schema/key_dependents.h"
 #include "sql/schema/materialized_views.h"
 #include "sql/schema/persistence.h"
 #include "sql/schema/sequence_definition.h"
@@ -259,35 +261,6 @@ CatalogEntry get_subject(TransactionContext& context, const Token& keyword, cons
   return table ? std::move(*table) : get_relation_entry(context, name, {kView, kIndex, kKey, kSequence});
 }
 
-// In PostgreSQL each USING reads the original row, whereas the actions behind `cursor` run one after the
-// other.
-void check_type_changes_independent(TokenCursor cursor) {
-  std::vector<std::string> changed_columns;
-  do {
-    if (cursor.accept_token("DROP") && !cursor.peek_token().is("CONSTRAINT")) {
-      cursor.accept_token("COLUMN");
-      cursor.accept_sequence({"IF", "EXISTS"});
-      changed_columns.push_back(cursor.read_name());
-    } else if (cursor.accept_token("ALTER")) {
-      cursor.accept_token("COLUMN");
-      const std::string column = cursor.read_name();
-      if (cursor.accept_token("TYPE") || cursor.accept_sequence({"SET", "DATA", "TYPE"})) {
-        const uint32_t begin = skip_terms_until(cursor, {",", "USING"}).begin;
-        const std::string source = cursor.accept_token("USING")
-                                       ? std::string(cursor.get_text(skip_terms_until(cursor, {","})))
-                                       : quote_identifier(column);
-        if (std::ranges::any_of(changed_columns,
-                                [&](const std::string& name) { return reads_column(source, name); })) {
-          cursor.throw_unsupported(begin, "reading a column that an earlier action drops or converts",
-                                   "Put this action first, or use a statement for each.");
-        }
-        changed_columns.push_back(column);
-      }
-    }
-    skip_terms_until(cursor, {","});
-  } while (cursor.accept_token(","));
-}
-
 }  // namespace
 
 void move_relation(TransactionContext& context, const CatalogEntry& relation, const std::string& schema) {
@@ -324,18 +297,19 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
       cursor.throw_unsupported(2, "moving an index or an owned sequence without its table");
     return move_relation(context, relation, cursor.read_name());
   }
-  check_type_changes_independent(cursor);
+  const bool is_table = relation.kind == kTable;
+  const StoredTable earlier = is_table ? load_stored_table(context, relation.name) : StoredTable();
+  const std::vector<TokenRange> actions =
+      order_table_actions(cursor, context.schema.get_store().list_children(relation.oid, kColumn).size());
   TableRewrite rewrite(context);
-  const uint32_t first_action_index = cursor.get_index();
-  do {
-    if (accept_owner_change(context, relation, cursor) || accept_tuning_action(cursor)) continue;
-
-    if (cursor.peek_token(1).is_any({"LOGGED", "UNLOGGED"}) && cursor.accept_token("SET")) {
+  for (const TokenRange action : actions) {
+    cursor.set_index(action.begin);
+    if (accept_owner_change(context, relation, cursor) || accept_tuning_action(cursor)) {
+    } else if (cursor.peek_token(1).is_any({"LOGGED", "UNLOGGED"}) && cursor.accept_token("SET")) {
       set_unlogged(context.schema.get_store(), relation, cursor.read_token().is("UNLOGGED"));
-    } else if (relation.kind == kTable) {
+    } else if (is_table) {
       check_not_materialized(relation);
-      run_table_action(context, relation, cursor,
-                       !if_exists && !has_only && cursor.get_index() == first_action_index, rewrite);
+      run_table_action(context, relation, cursor, !if_exists && !has_only && actions.size() == 1, rewrite);
       relation = get_subject(context, keyword, name);
     } else if (keyword.is("SEQUENCE")) {
       apply_sequence_options(context, relation, cursor, /*is_new=*/false);
@@ -345,9 +319,11 @@ void alter_relation(TransactionContext& context, TokenCursor& cursor) {
       cursor.throw_unsupported(cursor.get_index(),
                                fmt::format("this form of ALTER {}", to_upper(keyword.text)));
     }
-  } while (cursor.accept_token(","));
-  cursor.expect_end();
+    if (cursor.get_index() != action.end) cursor.throw_syntax_error();
+  }
+  cursor.set_index(cursor.get_token_count());
   rewrite.finish();
+  if (is_table) refresh_key_triggers(context, earlier);
 }
 
 }  // namespace quorate::sql

@@ -1,6 +1,7 @@
 #include "sql/schema/table_columns.h"
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
@@ -211,7 +212,10 @@ std::vector<SchemaObject> list_column_indexes(TransactionContext& context, const
     // Only the source has the included columns.
     const std::string source =
         context.schema.get_store().find_child(table.oid, ObjectKind::kIndex, index.name).value().source;
-    return !parse_index_body(source.empty() ? get_index_body(index.sql) : source).reads_column(column);
+    const TokenCursor cursor(source);
+    const std::optional<ParsedNames> names = find_names(cursor, TextSyntax::kIndexBody);
+    return !(names ? has_column_reference(cursor, *names, column)
+                   : parse_index_body(get_index_body(index.sql)).reads_column(column));
   });
   return indexes;
 }

@@ -8,6 +8,7 @@
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
+#include "sql/schema/key_dependents.h"
 #include "sql/schema/row_rules.h"
 #include "sql/schema/table_columns.h"
 #include "sql/schema/table_storage.h"
@@ -172,21 +173,26 @@ void drop_constraint(TransactionContext& context, const std::string& table_name,
                      bool cascades) {
   pin_constraint_names(context, table_name);
   StoredTable table = load_stored_table(context, table_name);
-  if (const StoredConstraint key = get_constraint(table, name); key.is_key()) {
-    release_unique_key(context, table.name, key.columns, key.kind == ConstraintKind::kPrimaryKey,
-                       fmt::format(R"(drop constraint "{}" of table "{}")", key.name, table.name), cascades);
+  const StoredConstraint constraint = get_constraint(table, name);
+  const bool is_primary = constraint.kind == ConstraintKind::kPrimaryKey;
+  const std::string change =
+      fmt::format(R"(drop constraint "{}" of table "{}")", constraint.name, table.name);
+  if (constraint.is_key()) {
+    release_unique_key(context, table.name, constraint.columns, is_primary, change, cascades);
     table = load_stored_table(context, table_name);
-    if (key.kind == ConstraintKind::kPrimaryKey) {
-      table.has_rowid = true;
-      release_rowid_alias(table);
-      for (const std::string& column : key.columns)
-        find_by_name(table.columns, column)->not_null_sql = "NOT NULL";
-    }
   }
-  table.constraints.erase(table.constraints.begin() +
-                          (&get_constraint(table, name) - table.constraints.data()));
-  write_stored_table(context, table);
-  context.schema.get_store().synchronize_relation(table.name);
+  const auto remove_constraint = [&] {
+    table.constraints.erase(table.constraints.begin() +
+                            (&get_constraint(table, name) - table.constraints.data()));
+    write_stored_table(context, table);
+    context.schema.get_store().synchronize_relation(table.name);
+  };
+  if (!is_primary) return remove_constraint();
+  table.has_rowid = true;
+  release_rowid_alias(table);
+  for (const std::string& column : constraint.columns)
+    find_by_name(table.columns, column)->not_null_sql = "NOT NULL";
+  release_grouped_views(context, table.name, change, cascades, remove_constraint);
 }
 
 std::vector<KeyReference> list_key_references(TransactionContext& context, const std::string& table) {

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/table_names.h"
@@ -159,7 +160,7 @@ ShadowTable TableRewrite::make_shadow_table(const StoredTable& table) const {
     if (expression != expressions_.end() && expression->second.empty()) continue;
     column.default_sql.clear();
     shadow.read_columns.push_back(column.name);
-    const auto reads_it = [&](const auto& entry) { return reads_column(entry.second, column.name); };
+    const auto reads_it = [&](const auto& entry) { return has_column_reference(entry.second, column.name); };
     if (std::ranges::any_of(expressions_, reads_it)) {
       const StoredColumn& old_column = *find_by_name(source_->definition.columns, column.name);
       shadow.converted_columns.push_back(column.name);
