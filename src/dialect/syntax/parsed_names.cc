@@ -87,7 +87,8 @@ class NameParser {
   void parse_statement() {
     const Token& verb = cursor_.peek_token();
     if (verb.is_any(
-            {"SELECT", "VALUES", "TABLE", "(", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE"})) {
+            {"SELECT", "VALUES", "TABLE", "(", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE"}) ||
+        cursor_.accept_sequence({"COPY", "("})) {
       parser_.parse_data_statement();
     } else if (cursor_.accept_token("EXPLAIN")) {
       cursor_.accept_sequence({"QUERY", "PLAN"});
@@ -98,8 +99,6 @@ class NameParser {
     } else if (cursor_.accept_any({"CALL", "EXECUTE"})) {
       skip_terms_until(cursor_, {"(", "WITH"});
       if (cursor_.peek_token().is("(")) parser_.parse_argument_list();
-    } else if (cursor_.accept_sequence({"COPY", "("})) {
-      parser_.parse_data_statement();
     } else if (cursor_.accept_token("CREATE")) {
       parse_creation();
     } else if (cursor_.accept_token("ALTER")) {
