@@ -120,22 +120,26 @@ int compare_in_locale(void* comparator, int left_size, const void* left, int rig
 }
 
 // SQLite calls it for a collation that the connection lacks.
-void add_locale_collation(void* exception, sqlite3* handle, int /*encoding*/, const char* name) {
+void add_missing_collation(void* exception, sqlite3* handle, int /*encoding*/, const char* name) {
   try {
-    const LocaleCode code = parse_locale_code(name, kLocaleOrderPrefix);
-    if (code == 0 && parse_locale_code(name, kLocaleMarkerPrefix) == 0) return;
-    auto comparator = code != 0 ? std::make_unique<LocaleComparator>(code) : nullptr;
-    if (sqlite3_create_collation_v2(handle, name, SQLITE_UTF8, comparator.get(), compare_in_locale,
-                                    [](void* owned) { delete static_cast<LocaleComparator*>(owned); }) !=
-        SQLITE_OK)
-      throw std::bad_alloc();
-    std::ignore = comparator.release();
+    add_locale_collation(handle, name);
   } catch (...) {
     keep_current_exception(*static_cast<std::exception_ptr*>(exception));
   }
 }
 
 }  // namespace
+
+void add_locale_collation(sqlite3* handle, const char* name) {
+  const LocaleCode code = parse_locale_code(name, kLocaleOrderPrefix);
+  if (code == 0 && parse_locale_code(name, kLocaleMarkerPrefix) == 0) return;
+  auto comparator = code != 0 ? std::make_unique<LocaleComparator>(code) : nullptr;
+  if (sqlite3_create_collation_v2(handle, name, SQLITE_UTF8, comparator.get(), compare_in_locale,
+                                  [](void* owned) { delete static_cast<LocaleComparator*>(owned); }) !=
+      SQLITE_OK)
+    throw std::bad_alloc();
+  std::ignore = comparator.release();
+}
 
 int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   constexpr int kFlags = SQLITE_UTF8 | SQLITE_DETERMINISTIC;
@@ -154,7 +158,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
         step_aggregate<&Aggregate::remove_row>, delete_binding);
     if (code != SQLITE_OK) return code;
   }
-  sqlite3_collation_needed(handle, exception, add_locale_collation);
+  sqlite3_collation_needed(handle, exception, add_missing_collation);
   for (const Collation& collation : get_collations()) {
     const int code = sqlite3_create_collation(handle, collation.name, SQLITE_UTF8,
                                               const_cast<Collation*>(&collation), compare_texts);

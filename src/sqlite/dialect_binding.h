@@ -13,6 +13,9 @@ namespace quorate::sql {
 // code. An exception in one of them fails the statement with its message. It is also kept in `*exception`,
 // unless that pointer is null.
 int bind_dialect(sqlite3* handle, std::exception_ptr* exception);
+// Registers the collation `name` if it is a locale's. For a callback of sqlite3_collation_needed that
+// replaces the one from bind_dialect.
+void add_locale_collation(sqlite3* handle, const char* name);
 
 using ScalarCall = Value (*)(std::span<Value> arguments);
 // Takes the user data of a SQL function and its destructor. Returns null unless the function is a

@@ -56,7 +56,8 @@ using SequenceChanges = std::map<std::string, SequenceState>;
 // stay valid until clear.
 class SchemaCache final : public Schema {
  public:
-  SchemaCache(Connection& connection, Inputs& inputs) : connection_(connection), inputs_(inputs) {}
+  // `connection` gets the collations of enums from this object, whenever a statement needs one.
+  SchemaCache(Connection& connection, Inputs& inputs);
 
   const Table* find_table(std::string_view name) override;
   const ProcedureDetails* find_procedure(std::string_view name) override;
@@ -113,7 +114,14 @@ class SchemaCache final : public Schema {
   void clear();
 
  private:
-  // Also registers the collation of each new one.
+  struct EnumCollation {
+    SchemaCache* schema;
+    Type type;
+  };
+
+  static void add_collation(void* schema, sqlite3* handle, int encoding, const char* name);
+  static int compare_enum_values(void* collation, int left_size, const void* left, int right_size,
+                                 const void* right);
   void load_enums();
   void add_catalog_properties(Table& table);
   // Returns the row of `name`, without the name, from an internal table that may not exist yet.
@@ -134,7 +142,7 @@ class SchemaCache final : public Schema {
   std::unique_ptr<const Catalog> catalog_;
   std::map<const SystemTable*, std::shared_ptr<IndexedRows>> system_rows_;
   std::vector<SessionSetting> system_row_settings_;  // Those for which `system_rows_` hold.
-  // Collations point to these, so clear keeps them.
+  std::list<EnumCollation> enum_collations_;         // The connection points to these, so clear keeps them.
   std::map<Type, EnumType> enums_;
   bool has_current_enums_ = false;
   absl::node_hash_map<std::string, std::vector<std::string>> referring_tables_;
