@@ -13,6 +13,5 @@ void add_cluster_change_commands(CLI::App& app);
 void add_quorum_commands(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_dev_command(CLI::App& app);
-void add_upgrade_state_command(CLI::App& app);
 
 }  // namespace quorate::cli

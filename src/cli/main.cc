@@ -51,7 +51,6 @@ int main(int argument_count, char** arguments) {
   quorate::cli::add_quorum_commands(app);
   quorate::cli::add_backup_commands(app);
   quorate::cli::add_dev_command(app);
-  quorate::cli::add_upgrade_state_command(app);
   quorate::bench::add_bench_command(app);
   quorate::bench::add_demo_command(app);
   try {
