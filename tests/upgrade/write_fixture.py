@@ -18,6 +18,7 @@ from typing import Callable
 
 import psycopg
 
+from support.cluster import Node
 from support.deployment import Deployment
 from support.erased_casts import ERASED_CASTS, JSONB_EACH_PROCEDURES
 from support.legacy_definitions import REFUSED_STATEMENTS, UPGRADABLE_STATEMENTS
@@ -25,6 +26,10 @@ from support.legacy_requests import REQUEST_SCHEMA, send_requests
 from support.load import wait_for_jobs
 from support.random_definitions import DIALECT_GRAMMAR, make_cases, make_executor, record_answers
 from support.recorded_answers import RecordedDatabase
+from support.recorded_requests import write_recorded_requests
+from support.release_0_4_database import LARGE_ROW_COUNT, copy_large_rows, write_release_database
+from support.sample_database import write_sample_database
+from support.sql import expect_sqlstate
 from support.typed_database import write_typed_database
 from support.uncommitted_tail import write_uncommitted_tail
 from support.upgrade_database import deploy_fixture_cluster, write_log_tail, write_upgrade_database
@@ -181,6 +186,70 @@ def write_random_node(deployment: Deployment) -> list[Path]:
     return [node.data_directory, answers_file]
 
 
+def write_fingerprints_node(deployment: Deployment) -> list[Path]:
+    write_recorded_requests(deployment.nodes[0])
+    return write_statements([], deployment)
+
+
+def write_corrected_log(deployment: Deployment) -> list[Path]:
+    """The logs and the archive have all of the release's database. The increment has only its first half."""
+    node = deployment.nodes[0]
+    backup, increment, archive = map(deployment.config_file.with_name, ("backup", "increment", "archive"))
+    write_sample_database(node)
+    deployment.run_command("backup", "--output", backup)
+    with deployment.run_archiver(archive):
+        node.query("CREATE TABLE names AS SELECT 'ann' AS name")
+        deployment.run_command("backup", "--output", increment, "--base", backup)
+        write_release_database(node)
+    with node.connect() as connection:
+        connection.execute("CREATE TEMPORARY TABLE scratch AS SELECT 1 AS id")
+        for member in deployment.nodes:
+            deployment.kill_node(member)
+    directories = [member.data_directory for member in deployment.nodes]
+    return directories + ([backup, increment, archive] if len(directories) == 1 else [])
+
+
+def write_truncated_node(deployment: Deployment) -> list[Path]:
+    """A TRUNCATE succeeds on an executor that has written its table. It then fails on a new executor."""
+    [node] = deployment.nodes
+    backup, archive = (deployment.config_file.with_name(name) for name in ("backup", "archive"))
+    node.query("""CREATE TYPE state AS ENUM ('draft', 'sent', 'paid');
+                  CREATE TABLE invoices (id SERIAL PRIMARY KEY, state state);
+                  CREATE INDEX unpaid ON invoices (id) WHERE state < 'paid'""")
+    for _ in range(100):
+        node.query("INSERT INTO invoices (state) VALUES ('draft')")
+    deployment.run_command("backup", "--output", backup)
+    with deployment.run_archiver(archive):
+        node.query("TRUNCATE invoices RESTART IDENTITY")
+        node.query("INSERT INTO invoices (state) VALUES ('paid'); CREATE TABLE payments (id INT)")
+        with expect_sqlstate("42704"):
+            node.query("TRUNCATE invoices RESTART IDENTITY")
+        node.query("INSERT INTO payments VALUES (1)")
+    deployment.kill_node(node)
+    return [node.data_directory, backup, archive]
+
+
+def write_loading_node(deployment: Deployment) -> list[Path]:
+    """The checkpoint has a load and an index that open blocks have not committed, and a temporary table."""
+    [node] = deployment.nodes
+    node.query("CREATE TABLE documents (id INT PRIMARY KEY, body TEXT); CREATE TABLE drafts (LIKE documents)")
+    copy_large_rows(node)
+    with node.connect() as loader, node.connect() as builder:
+        loader.execute("CREATE TEMPORARY TABLE scratch AS SELECT 1 AS id")
+        builder.execute("BEGIN")
+        builder.execute("CREATE INDEX documents_by_length ON documents (length(body))")
+        loader.execute("BEGIN")
+        with loader.cursor().copy("COPY drafts FROM STDIN") as copy:
+            for number in range(LARGE_ROW_COUNT):
+                copy.write_row((number, "x" * 100_000))
+        wait_until(lambda: node.get_metric("quorate_pending_long_changes") == 2, "both changes are pending")
+        deployment.run_command("verify")  # It checkpoints.
+        deployment.kill_node(node)
+        loader.close()
+        builder.close()
+    return [node.data_directory]
+
+
 WRITERS: dict[str, Callable[[Deployment], list[Path]]] = {
     "stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster,
     "crashed_cluster": write_crashed_nodes, "crashed_node": write_crashed_nodes,
@@ -190,7 +259,14 @@ WRITERS: dict[str, Callable[[Deployment], list[Path]]] = {
     "refused_node": functools.partial(write_statements, REFUSED_STATEMENTS), "random_node": write_random_node,
     "casts_node": functools.partial(write_recorded_node, ERASED_CASTS),
     "procedures_node": functools.partial(write_recorded_node, JSONB_EACH_PROCEDURES),
-    "requests_node": write_requests_node, "grown_cluster": write_grown_cluster}
+    "requests_node": write_requests_node, "grown_cluster": write_grown_cluster,
+    "fingerprints_node": write_fingerprints_node, "corrected_node": write_corrected_log,
+    "corrected_cluster": write_corrected_log, "truncated_node": write_truncated_node,
+    "loading_node": write_loading_node}
+
+DATABASE_WRITERS: dict[int, list[Callable[[Node], None]]] = {
+    2: [write_typed_database], 3: [write_typed_database], 4: [write_typed_database, write_wide_database],
+    5: [write_release_database]}
 
 
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -205,9 +281,8 @@ def write_fixture(output_file: Path) -> None:
     with tempfile.TemporaryDirectory() as directory, deploy(Path(directory)) as deployment:
         deployment.start_nodes()
         if kind.startswith(("stopped", "crashed", "backup")):
-            write_typed_database(deployment.nodes[0])
-            if int(version) >= 4:
-                write_wide_database(deployment.nodes[0])
+            for write_database in DATABASE_WRITERS[int(version)]:
+                write_database(deployment.nodes[0])
         with tarfile.open(output_file, "w:xz") as archive:
             for path in WRITERS[kind](deployment):
                 archive.add(path, path.name, filter=remove_owner)
