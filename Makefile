@@ -10,8 +10,7 @@ FUZZ_SECONDS ?= 20
 
 PREFIX ?= /usr/local
 
-# The last commit with the code for releases before e1da65a. See journal/upgrade-program.md.
-UPGRADE_COMMIT := 86f9241
+UPGRADE_PROGRAMS := quorate-upgrade quorate-upgrade-0.4.0
 # Empty for the fastest build, which suffices for tests.
 UPGRADE_OPTIMIZATION ?= -O2
 
@@ -23,7 +22,7 @@ PYTHON := /usr/bin/python3
 PYTEST = QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 
-.PHONY: all configure upgrade-program install uninstall package demo test-programs test run-unit-tests run-end-to-end-tests sanitize sanitize-address sanitize-thread lint format fuzz clean
+.PHONY: all configure upgrade-program $(UPGRADE_PROGRAMS) install uninstall package demo test-programs test run-unit-tests run-end-to-end-tests sanitize sanitize-address sanitize-thread lint format fuzz clean
 
 all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT) quorate
@@ -33,10 +32,15 @@ configure:
 	@test -f build/sqlite/sqlite3.c || scripts/fetch_sqlite.sh build/sqlite
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CMAKE) -B $(BUILD_DIRECTORY) -DQUORATE_SANITIZERS=$(SANITIZERS)
 
-# Writes quorate-upgrade beside the server, which runs it for the data of earlier releases. Needs the git history.
-upgrade-program: configure
+# Writes two programs beside the server, which runs them for the data of earlier releases. Needs the git history.
+upgrade-program: $(UPGRADE_PROGRAMS)
+
+# The commits that execute the logs of releases up to 0.3.0, and of 0.4.0. See journal/upgrade-program.md.
+quorate-upgrade: UPGRADE_COMMIT := 86f9241
+quorate-upgrade-0.4.0: UPGRADE_COMMIT := 90ab804c
+$(UPGRADE_PROGRAMS): configure
 	scripts/build_earlier_release.sh $(UPGRADE_COMMIT) $(JOB_COUNT) $(UPGRADE_OPTIMIZATION)
-	cp --remove-destination build/releases/$(UPGRADE_COMMIT)$(UPGRADE_OPTIMIZATION)/quorate $(BUILD_DIRECTORY)/quorate-upgrade
+	cp --remove-destination build/releases/$(UPGRADE_COMMIT)$(UPGRADE_OPTIMIZATION)/quorate $(BUILD_DIRECTORY)/$@
 
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX) --strip

@@ -2,8 +2,8 @@
 include(GNUInstallDirs)
 
 install(TARGETS quorate)
-# `make upgrade-program` writes it.
-install(PROGRAMS ${CMAKE_BINARY_DIR}/quorate-upgrade TYPE BIN OPTIONAL)
+# `make upgrade-program` writes these.
+install(PROGRAMS ${CMAKE_BINARY_DIR}/quorate-upgrade ${CMAKE_BINARY_DIR}/quorate-upgrade-0.4.0 TYPE BIN OPTIONAL)
 install(FILES quorate@.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME quorate.conf)
 install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/quorate)

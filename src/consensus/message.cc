@@ -5,7 +5,7 @@
 namespace quorate::consensus {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 5;
+constexpr uint32_t kProtocolVersion = 6;
 // Leaves room for arithmetic on terms, indexes and incarnations.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 

@@ -9,7 +9,7 @@
 namespace quorate::transport {
 
 // Covers the framing, the hello and every message that nodes exchange.
-constexpr uint32_t kProtocolVersion = 6;
+constexpr uint32_t kProtocolVersion = 7;
 
 // Indexed by Channel.
 constexpr std::array<std::string_view, 4> kChannelNames = {"control", "replication", "escalation",

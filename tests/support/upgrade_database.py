@@ -15,6 +15,8 @@ from support.sample_database import check_sample_database, write_sample_database
 from support.waiting import wait_until
 
 UPGRADE_PROGRAM = Path(os.environ.get("QUORATE_UPGRADE_PROGRAM", BINARY.with_name("quorate-upgrade")))
+# It is also a server of 0.4.0's formats.
+LAST_UPGRADE_PROGRAM = UPGRADE_PROGRAM.with_name(UPGRADE_PROGRAM.name + "-0.4.0")
 # The server whose cluster is upgraded. The upgrade program is also a server of e1da65a's formats.
 PREVIOUS_BINARY = Path(os.environ.get("QUORATE_PREVIOUS_BINARY", UPGRADE_PROGRAM))
 CLUSTER_NODE_NAMES = ("a1", "a2", "b1", "b2", "c1", "c2")

@@ -1,34 +1,15 @@
 """The files of release e1da65a open whole, and give the answers that it gave."""
 
-import contextlib
-
 import pytest
 
 from support.deployment import run_quorate
 from support.typed_database import check_typed_database
 from support.upgrade_database import (UPGRADE_PROGRAM, check_log_tail, check_upgrade_database,
-                                      deploy_fixture_cluster, extract_fixture, hash_stored_data)
+                                      extract_fixture, hash_stored_data)
 from support.wide_types import check_wide_database
 
 HINT = "build it with `make upgrade-program`"
 needs_upgrade_program = pytest.mark.skipif(not UPGRADE_PROGRAM.exists(), reason="needs the upgrade program")
-
-
-@pytest.fixture
-def deploy_fixture(deploy, tmp_path):
-    with contextlib.ExitStack() as stack:
-        def deploy_nodes(name):
-            is_cluster = "cluster" in name
-            deployment = stack.enter_context(deploy_fixture_cluster(tmp_path)) if is_cluster else deploy()
-            extract_fixture(name, deployment.config_file.parent)
-            return deployment
-
-        yield deploy_nodes
-
-
-@pytest.fixture
-def plain_build(monkeypatch, tmp_path):
-    monkeypatch.setenv("QUORATE_UPGRADE_PROGRAM", str(tmp_path / "missing"))
 
 
 def check_database(deployment, has_pending_job, has_log_tail):

@@ -524,8 +524,8 @@ UpgradeResult upgrade_directory(const ClusterConfig& config, const NodeConfig& s
     return UpgradeResult::kReady;
   }
 
-  if (checkpoint.semantics.version < upgrade_protocol::kSemanticsVersion)
-    UpgradeProgram::check_installed(directory.get_state_path().string());
+  if (checkpoint.semantics.version < kFirstProgramVersion)
+    UpgradeProgram::check_first_installed(directory.get_state_path().string());
   DirectoryUpgrade upgrade(config, self, directory, *log, checkpoint);
   for (TimePoint report_at = Clock::now();;) {
     std::this_thread::sleep_for(kPollInterval);  // The first also lets the links connect.

@@ -89,11 +89,27 @@ std::string convert_work(std::string_view encoded_work, bool is_announced) {
       decode<EarlierWork>(encoded_work));
 }
 
+// Its entries have the current encoding. Their reserved pages do not apply, since the state has been
+// migrated.
+SharedBytes convert_payload_5(Batch batch) {
+  std::string payload = *batch.payload;
+  payload.front() = execution::kPayloadVersion;
+  batch.payload = make_shared_bytes(std::move(payload));
+  const std::string_view entries = execution::decode_payload_header(batch).compressed_entries;
+  return execution::make_payload(storage::kUnknownLayoutId,
+                                 decompress(entries, limits::kMaxPeerMessageBytes));
+}
+
 }  // namespace
 
 Batch convert_earlier_payload(Batch batch) {
   const std::string_view payload = *batch.payload;
-  if (batch.kind != BatchKind::kCommands || !payload.starts_with('\4')) return batch;
+  if (batch.kind != BatchKind::kCommands) return batch;
+  if (payload.starts_with('\5')) {
+    batch.payload = convert_payload_5(batch);
+    return batch;
+  }
+  if (!payload.starts_with('\4')) return batch;
   const std::string earlier_entries = decompress(payload.substr(1), limits::kMaxPeerMessageBytes);
   std::string entries;
   for (Decoder decoder(earlier_entries); !decoder.is_at_end();) {

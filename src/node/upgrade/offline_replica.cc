@@ -17,6 +17,10 @@ constexpr size_t kRecordCacheBytes = 48 * kMiB;
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
+uint32_t get_payload_version(const Batch& batch) {
+  return static_cast<uint8_t>(batch.payload->at(0));
+}
+
 // Keeps the commands of `batch` up to `last_index`.
 Batch truncate_batch(Batch batch, Index last_index) {
   if (batch.last_index <= last_index) return batch;
@@ -39,7 +43,7 @@ OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<vo
       accepts_new_translations_(accepts_new_translations),
       initial_checkpoint_(read_checkpoint_metadata(directory_)),
       position_(initial_checkpoint_.position) {
-  if (needs_upgrade_program(initial_checkpoint_)) UpgradeProgram::check_installed("the data");
+  if (needs_upgrade_program(initial_checkpoint_)) UpgradeProgram::check_first_installed("the data");
   if (!is_from_earlier_release(initial_checkpoint_)) migrate_state();
 }
 
@@ -60,8 +64,7 @@ bool OfflineReplica::has_untyped_state() const {
 
 void OfflineReplica::migrate_state() {
   if (engine_) return;
-  if (upgrade_program_) send_request(upgrade_protocol::WriteCheckpoint{});
-  upgrade_program_.reset();
+  finish_upgrade_program();
   upgrade_state(directory_);
   open_engine();
   for (Batch& batch : std::exchange(deferred_memberships_, {})) engine_->replay(std::move(batch));
@@ -70,17 +73,23 @@ void OfflineReplica::migrate_state() {
 bool OfflineReplica::is_for_upgrade_program(const Batch& batch) const {
   if (engine_) return false;
   if (batch.kind != BatchKind::kCommands) return upgrade_program_.has_value();
-  const uint32_t version = static_cast<uint8_t>(batch.payload->at(0));
-  return version < upgrade_protocol::kSemanticsVersion ||
-         (version == upgrade_protocol::kSemanticsVersion && UpgradeProgram::is_installed());
+  const uint32_t version = get_payload_version(batch);
+  return version < kFirstProgramVersion || UpgradeProgram::is_installed(version);
 }
 
-void OfflineReplica::start_upgrade_program() {
-  if (upgrade_program_) return;
+void OfflineReplica::finish_upgrade_program() {
+  if (upgrade_program_) send_request(upgrade_protocol::WriteCheckpoint{});
+  upgrade_program_.reset();
+}
+
+void OfflineReplica::start_upgrade_program(uint32_t version) {
+  if (upgrade_program_ && upgrade_program_->get_version() >= version) return;
+  finish_upgrade_program();  // An archive may continue through several upgrades.
+  if (version > kFirstProgramVersion) migrate_first_releases(directory_, /*tolerates_damage=*/true);
   upgrade_protocol::Open request{.accepts_new_translations = accepts_new_translations_,
                                  .assumes_intermediate_release = has_intermediate_release_};
   if (salvage_) request.salvaged_state_directory = std::filesystem::absolute(salvage_->node_state_directory);
-  upgrade_program_.emplace(directory_, salvage_ ? salvage_->on_difference : nullptr);
+  upgrade_program_.emplace(version, directory_, salvage_ ? salvage_->on_difference : nullptr);
   send_request(request);
   for (const Batch& batch : std::exchange(deferred_memberships_, {})) send_batch(batch, std::nullopt);
 }
@@ -108,7 +117,7 @@ void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) 
                                       batch.first_index, batch.term, position_.index, position_.term));
   }
   if (is_for_upgrade_program(batch)) {
-    start_upgrade_program();
+    if (batch.kind == BatchKind::kCommands) start_upgrade_program(get_payload_version(batch));
     return send_batch(batch, last_index);
   }
   if (!engine_ && batch.kind != BatchKind::kCommands) {

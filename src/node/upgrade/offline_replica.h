@@ -8,8 +8,8 @@ namespace quorate::node {
 // Executes log batches on a state directory that no node has open. Not thread-safe.
 //
 // An earlier release's state is migrated after the last of that release's commands, where the cluster
-// migrated it. The upgrade program executes those commands. Without it, only a state and commands of
-// version 4 are accepted: the state is migrated first, and the commands must keep their digests.
+// migrated it. An upgrade program executes those commands. Without it, only a state and commands of
+// version 4 or 5 are accepted: the state is migrated first, and the commands must keep their digests.
 class OfflineReplica {
  public:
   // `on_replayed` gets the last index of each batch that was reproduced, and may throw. Without
@@ -46,7 +46,8 @@ class OfflineReplica {
   void open_engine();
   void migrate_state();
   bool is_for_upgrade_program(const Batch& batch) const;
-  void start_upgrade_program();
+  void start_upgrade_program(uint32_t version);
+  void finish_upgrade_program();
   void send_request(const upgrade_protocol::Request& request);
   void send_batch(const Batch& batch, std::optional<Index> last_index);
   void poll_until(absl::FunctionRef<bool()> is_done);

@@ -1,19 +1,69 @@
 #include "node/upgrade/state_upgrade.h"
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
+#include "base/codec.h"
 #include "execution/replica.h"
 #include "node/format_versions.h"
 #include "node/upgrade/offline_page_store.h"
 #include "node/upgrade/upgrade_program.h"
+#include "sql/schema/constraint_audit.h"
 #include "sql/schema/index_rebuild.h"
+#include "sql/schema/state_migration.h"
 #include "storage/damage_state.h"
+#include "storage/pages/page_format.h"
 
 namespace quorate::node {
 namespace {
 
 constexpr const char* kLibraryChangeFileName = "library_change";
 constexpr uint32_t kLibraryChangeVersion = 1;
+constexpr std::string_view kUnfinishedSuffix = " and an unfinished rebuild";
+// That of release 0.4.0, whose defects could store rows against their constraints.
+constexpr uint32_t kAuditedVersion = 5;
+
+// Nodes with identical pages make the same changes at a release's upgrade. They then keep equal layout IDs,
+// and none has to copy the master's pages.
+storage::LayoutId derive_layout_id(storage::LayoutId earlier_id, const storage::PageChanges& changes) {
+  const std::string description = encode(earlier_id) + encode(storage::hash_page_changes(changes));
+  return {std::max<uint64_t>(XXH3_64bits(description.data(), description.size()),
+                             storage::kInitialLayoutId.value + 1)};
+}
+
+// Updates the layout ID of `checkpoint`, and returns warnings. The caller writes the last checkpoint.
+std::vector<std::string> upgrade_pages(OfflinePageStore& pages, storage::CheckpointMetadata& checkpoint) {
+  const bool has_earlier_release = is_from_earlier_release(checkpoint);
+  const auto run_transaction = [&](OfflinePageStore::Transaction execute) {
+    pages.run_transaction([&](storage::PageTransaction& transaction) {
+      storage::PageChanges changes = execute(transaction);
+      if (!changes.written.empty() && checkpoint.layout_id != storage::kUnknownLayoutId) {
+        checkpoint.layout_id = has_earlier_release ? derive_layout_id(checkpoint.layout_id, changes)
+                                                   : storage::generate_layout_id();
+      }
+      return changes;
+    });
+  };
+  const auto run_repeatable_transaction = [&](OfflinePageStore::Transaction execute) {
+    if (pages.is_checkpoint_due()) {
+      // Some of its indexes are rebuilt, so the earlier release or libraries must not trust them either.
+      storage::CheckpointMetadata unfinished = checkpoint;
+      std::vector<LibraryVersion>& libraries = unfinished.semantics.libraries;
+      if (!libraries.empty() && !libraries.front().version.ends_with(kUnfinishedSuffix))
+        libraries.front().version += kUnfinishedSuffix;
+      pages.write_checkpoint(std::move(unfinished));
+    }
+    run_transaction(execute);
+  };
+  const sql::AuditedTables audited_tables = checkpoint.semantics.version == kAuditedVersion
+                                                ? sql::select_audited_tables(run_transaction)
+                                                : sql::AuditedTables();
+  std::vector<std::string> warnings = sql::rebuild_indexes(run_repeatable_transaction, audited_tables.names);
+  if (has_earlier_release)
+    std::ranges::move(sql::migrate_stored_data(run_transaction), std::back_inserter(warnings));
+  std::ranges::move(sql::audit_constraints(run_transaction, audited_tables), std::back_inserter(warnings));
+  return warnings;
+}
 
 }  // namespace
 
@@ -28,13 +78,17 @@ bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint) {
 }
 
 bool needs_upgrade_program(const storage::CheckpointMetadata& checkpoint) {
-  return checkpoint.semantics.version < upgrade_protocol::kSemanticsVersion &&
-         checkpoint.position.index != Index();
+  return checkpoint.semantics.version < kFirstProgramVersion && checkpoint.position.index != Index();
+}
+
+void migrate_first_releases(const std::filesystem::path& state_directory, bool tolerates_damage) {
+  if (!needs_upgrade_program(read_checkpoint_metadata(state_directory))) return;
+  UpgradeProgram(kFirstProgramVersion, state_directory)
+      .execute_request(upgrade_protocol::Migrate{tolerates_damage});
 }
 
 void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_damage) {
-  if (needs_upgrade_program(read_checkpoint_metadata(state_directory)))
-    UpgradeProgram(state_directory).execute_request(upgrade_protocol::Migrate{tolerates_damage});
+  migrate_first_releases(state_directory, tolerates_damage);
   storage::CheckpointMetadata checkpoint = read_checkpoint_metadata(state_directory);
   const Semantics& semantics = get_current_semantics();
   if (checkpoint.semantics == semantics) return;
@@ -48,15 +102,7 @@ void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_
   std::vector<std::string> warnings;
   if (checkpoint.position.index != Index()) {
     spdlog::warn("rebuilding expression and partial indexes, because the checkpoint has {}", differences);
-    warnings = sql::rebuild_computed_indexes([&](OfflinePageStore::Transaction execute) {
-      if (pages.is_checkpoint_due()) pages.write_checkpoint(checkpoint);
-      pages.run_transaction([&](storage::PageTransaction& transaction) {
-        storage::PageChanges changes = execute(transaction);
-        if (!changes.written.empty() && checkpoint.layout_id != storage::kUnknownLayoutId)
-          checkpoint.layout_id = storage::generate_layout_id();
-        return changes;
-      });
-    });
+    warnings = upgrade_pages(pages, checkpoint);
   }
   if (!tolerates_damage && storage::has_damage())
     throw CorruptionError("a damaged page prevents the upgrade of its table");

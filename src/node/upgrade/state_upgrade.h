@@ -9,10 +9,13 @@ namespace quorate::node {
 storage::CheckpointMetadata read_checkpoint_metadata(const std::filesystem::path& state_directory);
 
 bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint);
-// Whether only the upgrade program can migrate the checkpoint.
+// Whether only the first upgrade program can migrate the checkpoint.
 bool needs_upgrade_program(const storage::CheckpointMetadata& checkpoint);
 
-// Runs the upgrade program if it is needed, and rebuilds the indexes that other semantics computed. Then
+// Runs the first upgrade program on the state, if needs_upgrade_program.
+void migrate_first_releases(const std::filesystem::path& state_directory, bool tolerates_damage);
+
+// Migrates an earlier release's state, and rebuilds the indexes that other semantics computed. Then
 // records the current semantics in a checkpoint at the same log position, so a call after a crash repeats the
 // work. Does nothing if they are recorded already. Throws ConfigError for a later release's state, for
 // definitions that cannot be translated, and if the program is missing. A damaged page leaves its table with

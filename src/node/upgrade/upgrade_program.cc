@@ -18,10 +18,13 @@ namespace {
 namespace fs = std::filesystem;
 namespace protocol = upgrade_protocol;
 
-fs::path get_program_path() {
+fs::path get_program_path(uint32_t version) {
   const char* configured_path = secure_getenv("QUORATE_UPGRADE_PROGRAM");
-  return configured_path != nullptr ? configured_path
-                                    : fs::read_symlink("/proc/self/exe").replace_filename("quorate-upgrade");
+  fs::path path = configured_path != nullptr
+                      ? configured_path
+                      : fs::read_symlink("/proc/self/exe").replace_filename("quorate-upgrade");
+  if (version > kFirstProgramVersion) path += "-0.4.0";
+  return path;
 }
 
 // `socket` becomes the standard input and output of the new process.
@@ -64,37 +67,35 @@ void throw_if_failed(const protocol::Reply& reply) {
 
 }  // namespace
 
-bool UpgradeProgram::is_installed() {
+bool UpgradeProgram::is_installed(uint32_t version) {
   std::error_code ignored;
-  return fs::is_regular_file(get_program_path(), ignored);
+  return version <= kLastProgramVersion && fs::is_regular_file(get_program_path(version), ignored);
 }
 
 std::string suggest_upgrade_program(const Semantics& semantics) {
-  if (semantics.version > protocol::kSemanticsVersion || UpgradeProgram::is_installed()) return "";
+  if (semantics.version > kLastProgramVersion || UpgradeProgram::is_installed(semantics.version)) return "";
   return fmt::format(
       ". The upgrade program {} can read it, but is missing: build it with `make upgrade-program`, or "
-      "install "
-      "the package",
-      get_program_path().string());
+      "install the package",
+      get_program_path(semantics.version).string());
 }
 
-void UpgradeProgram::check_installed(std::string_view subject) {
-  if (is_installed()) return;
+void UpgradeProgram::check_first_installed(std::string_view subject) {
+  if (is_installed(kFirstProgramVersion)) return;
   throw ConfigError(fmt::format("{} is from a release before 0.3.0. Nothing was changed{}", subject,
                                 suggest_upgrade_program({})));
 }
 
-UpgradeProgram::UpgradeProgram(const fs::path& state_directory,
+UpgradeProgram::UpgradeProgram(uint32_t version, const fs::path& state_directory,
                                std::function<void(const std::string&)> on_difference)
-    : on_difference_(std::move(on_difference)) {
-  check_installed("the data");
+    : version_(std::max(version, kFirstProgramVersion)), on_difference_(std::move(on_difference)) {
+  if (version_ == kFirstProgramVersion) check_first_installed("the data");
   std::array<int, 2> numbers{};
   check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, numbers.data()), "socketpair");
   socket_ = Descriptor(numbers[0], "socketpair");
   std::vector<std::string> arguments = {
-      get_program_path(),     "upgrade-state",
-      "--state-dir",          fs::absolute(state_directory),
-      "--memory-limit-bytes", std::to_string(get_memory_shares().limit_bytes)};
+      get_program_path(version_),    "upgrade-state",        "--state-dir",
+      fs::absolute(state_directory), "--memory-limit-bytes", std::to_string(get_memory_shares().limit_bytes)};
   if (storage::is_repair_possible()) arguments.emplace_back("--repair-possible");
   process_id_ = spawn_process(std::move(arguments), Descriptor(numbers[1], "socketpair"));
 }
@@ -128,7 +129,7 @@ void UpgradeProgram::receive_reply() {
     }
   }
   throw StorageError(
-      fmt::format("the upgrade program {} has ended without a reply", get_program_path().string()));
+      fmt::format("the upgrade program {} has ended without a reply", get_program_path(version_).string()));
 }
 
 }  // namespace quorate::node

@@ -1,5 +1,5 @@
-// The messages between this release and the upgrade program. That is built from a fixed commit, so none of
-// these encodings can change.
+// The messages between this release and the upgrade programs. Those are built from fixed commits, so none
+// of these encodings can change.
 //
 // The program reads requests from its standard input. For each, it writes any number of notices and one
 // reply to its standard output. A message is its size in 8 bytes, then its encoding.
@@ -11,9 +11,6 @@
 #include "base/batch.h"
 
 namespace quorate::node::upgrade_protocol {
-
-// The semantics version of the states that the program writes.
-constexpr uint32_t kSemanticsVersion = 4;
 
 // Migrates the checkpoint in place. No replica may be open.
 struct Migrate {

@@ -2,44 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "sql/jobs/jobs.h"
-#include "sql/sql_functions.h"
-#include "storage/damage_state.h"
+#include "dialect/syntax/token_cursor.h"
+#include "sql/schema/stored_definition.h"
 
 namespace quorate::sql {
 namespace {
 
-// No log entry records a rebuild, so no result may depend on an input.
-class EmptyEnvironment final : public Environment {
- public:
-  int64_t get_time_us() override { return 0; }
-  RandomSeed get_random_seed() override { return {}; }
-  int64_t draw_sequence_value(std::string_view /*name*/) override { return 1; }
-  std::optional<std::string> read_record(std::string_view /*key*/) override { return std::nullopt; }
-  std::vector<storage::Record> scan_records(std::string_view, std::string_view, size_t) override {
-    return {};
-  }
-  void check_interrupt() override {}
-};
-
-void run_step(TransactionRunner run_transaction, absl::FunctionRef<void(TransactionContext&)> step) {
-  run_transaction([&](storage::PageTransaction& pages) {
-    EmptyEnvironment environment;
-    TransactionContext context(pages, JournalMode::kMemory);
-    context.inputs.reset(&environment);
-    context.records.reset(&environment);
-    register_sql_functions(context);
-    register_job_functions(context);
-    register_job_view(context);
-    sqlite3_set_authorizer(context.connection.get_handle(), nullptr, nullptr);
-    sqlite3_db_config(context.connection.get_handle(), SQLITE_DBCONFIG_DEFENSIVE, 0, nullptr);
-    context.connection.run_query("PRAGMA journal_mode = DELETE");  // It may be as large as an index.
-    context.connection.begin_transaction();
-    step(context);
-    context.connection.commit_transaction();
-    return pages.take_changes();
-  });
-}
+constexpr std::string_view kUniquePrefix = "CREATE UNIQUE";
+// It holds for all rows. SQLite uses a partial index only for a query that has each term of its condition.
+constexpr std::string_view kInvalidIndexTerm = "length('invalid index') > 0";
 
 bool has_computed_values(TransactionContext& context, const SchemaObject& index) {
   constexpr std::string_view kQuery = R"(
@@ -49,38 +20,61 @@ bool has_computed_values(TransactionContext& context, const SchemaObject& index)
   return !context.connection.run_query(kQuery, {index.name, index.table_name, kVirtualColumn}).empty();
 }
 
-// Returns why the index keeps its entries. Throws for this node's own trouble, such as a full disk.
-std::optional<std::string> try_rebuild_index(TransactionRunner run_transaction, const std::string& name) {
-  try {
-    run_step(run_transaction, [&](TransactionContext& context) {
-      context.connection.run_query("REINDEX main." + quote_identifier(name));
-    });
-    return std::nullopt;
-  } catch (const SqlException& exception) {
-    const Error& error = exception.get_error();
-    if (error.sqlstate.starts_with("53") || error.sqlstate.starts_with("58")) throw;
-    return error.message;
-  } catch (const CorruptionError& damage) {
-    storage::report_damage(damage);  // A peer's state then replaces this one.
-    return damage.what();
-  }
+void rebuild_index(TransactionContext& context, const SchemaObject& index) {
+  context.connection.run_query("REINDEX main." + quote_identifier(index.name));
+}
+
+std::string add_invalid_index_term(const std::string& sql) {
+  if (sql.ends_with(kInvalidIndexTerm)) return sql;
+  TokenCursor cursor(sql);
+  skip_terms_until(cursor, {"WHERE"});
+  if (!cursor.accept_token("WHERE")) return fmt::format("{}\nWHERE {}", sql, kInvalidIndexTerm);
+  const size_t offset = cursor.get_offset(cursor.peek_token());
+  return fmt::format("{}({}\n) AND {}", sql.substr(0, offset), sql.substr(offset), kInvalidIndexTerm);
+}
+
+// A query through the index would miss rows: it has stale entries, or SQLite stops at the first of equal
+// keys. A unique one gets an entry for every row if it can, so that it goes on refusing new duplicates.
+void invalidate_index(TransactionRunner run_transaction, const SchemaObject& index) {
+  const std::string sql = add_invalid_index_term(index.sql);
+  const auto store_invalid_index = [&](TransactionContext& context) {
+    store_definition(context, index, sql);
+  };
+  const auto fill_unique_index = [&](TransactionContext& context) {
+    store_definition(context, index, "CREATE" + sql.substr(kUniquePrefix.size()));
+    rebuild_index(context, index);
+    store_invalid_index(context);
+  };
+  if (!sql.starts_with(kUniquePrefix) || try_offline_transaction(run_transaction, fill_unique_index))
+    run_offline_transaction(run_transaction, store_invalid_index);
 }
 
 }  // namespace
 
-std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction) {
-  std::vector<std::string> names;
-  run_step(run_transaction, [&](TransactionContext& context) {
+std::vector<std::string> rebuild_indexes(TransactionRunner run_transaction,
+                                         std::span<const std::string> tables) {
+  std::vector<std::pair<SchemaObject, bool>> indexes;
+  run_offline_transaction(run_transaction, [&](TransactionContext& context) {
     for (const SchemaObject& object : context.schema.list_objects()) {
-      if (object.type == "index" && has_computed_values(context, object)) names.push_back(object.name);
+      if (object.type != "index") continue;
+      const bool is_computed = has_computed_values(context, object);
+      if (is_computed || std::ranges::count(tables, object.table_name) != 0)
+        indexes.emplace_back(object, is_computed);
     }
   });
   std::vector<std::string> warnings;
-  for (const std::string& name : names) {
-    if (const std::optional<std::string> reason = try_rebuild_index(run_transaction, name)) {
-      warnings.push_back(fmt::format("index {} may be stale; correct its rows and run REINDEX: {}",
-                                     quote_identifier(name), *reason));
-    }
+  for (const auto& [index, is_computed] : indexes) {
+    const std::optional<std::string> reason = try_offline_transaction(
+        run_transaction, [&](TransactionContext& context) { rebuild_index(context, index); });
+    if (!reason) continue;
+    // The index of a constraint has no definition of its own.
+    const bool becomes_invalid = is_computed && !index.sql.empty();
+    if (becomes_invalid) invalidate_index(run_transaction, index);
+    warnings.push_back(fmt::format("index {} of table {} cannot be rebuilt: {}. {}",
+                                   quote_identifier(index.name), quote_identifier(index.table_name), *reason,
+                                   becomes_invalid
+                                       ? "No query uses it until you correct the rows and create it again"
+                                       : "Correct the rows, and run REINDEX"));
   }
   return warnings;
 }
