@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "base/types.h"
 #include "base/sqlstate.h"
+#include "base/types.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/row_rules.h"
 #include "sql/schema/table_storage.h"

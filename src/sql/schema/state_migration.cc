@@ -32,7 +32,8 @@ constexpr Migration kMigrations[] = {
 std::vector<std::string> migrate_stored_data(TransactionRunner run_transaction) {
   std::vector<std::string> warnings;
   for (const Migration migrate : kMigrations)
-    run_offline_transaction(run_transaction, [&](TransactionContext& context) { migrate(context, warnings); });
+    run_offline_transaction(run_transaction,
+                            [&](TransactionContext& context) { migrate(context, warnings); });
   return warnings;
 }
 
