@@ -58,7 +58,7 @@ def test_node_that_has_only_the_backup_key_cannot_join(deploy, tmp_path):
     deployment.start_node(c1)
     wait_until(lambda: "has only the backup key" in a1.read_log() + deployment.nodes[1].read_log(),
                "a member refuses c1")
-    assert c1.get_status()["commit_index"] == 0
+    assert wait_until(c1.get_status, "c1 has started")["commit_index"] == 0
 
 
 def test_keys_of_the_accepted_secret_work_until_it_is_removed(deploy, tmp_path):

@@ -24,19 +24,6 @@ class ClusterError(Exception):
     """`quorate dev` failed to start, or refused a command."""
 
 
-class Status(dict[str, Any]):
-    """A node's /status. A starting node reports only some keys, so indexing waits for a missing one."""
-
-    def __init__(self, node: "Node") -> None:
-        response = node.fetch("/status")
-        super().__init__(json.loads(response[1]) if response else {})
-        self._node = node
-
-    def __missing__(self, key: str) -> Any:
-        return wait_until(lambda: status if key in (status := Status(self._node)) else None,
-                          f"{self._node.name} reports {key}")[key]
-
-
 @dataclass(frozen=True)
 class Node:
     name: str
@@ -69,9 +56,10 @@ class Node:
         except OSError:
             return None
 
-    def get_status(self) -> Status:
-        """It is empty if the node does not answer."""
-        return Status(self)
+    def get_status(self) -> dict[str, Any]:
+        """Returns /status, or an empty dictionary if the node does not answer."""
+        response = self.fetch("/status")
+        return dict(json.loads(response[1])) if response else {}
 
     def get_metric(self, name: str) -> float:
         """Returns the sum of the series of a metric, which is 0 if the node does not answer."""
