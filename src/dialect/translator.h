@@ -38,11 +38,12 @@ struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;
   // Of a statement with writes in its WITH clause: the statements to run before `text`, of which only `text`,
-  // `has_index_predicate` and `tracks_changed_rows` are set. The rows of each, packed by
+  // `has_index_predicate` and the next two members are set. The rows of each, packed by
   // append_packed_values, are a further parameter of all later ones.
   std::vector<Translation> steps;
   // Of a step: where the later ones name its target, they do not see the rows that it has written there.
   bool tracks_changed_rows = false;
+  bool is_merge_action = false;  // Of a step: its rows count as those of the statement.
   // One a parameter. Pass each value through convert_parameter_value before binding it.
   std::vector<Type> parameter_types;
   std::vector<ParameterColumn> parameter_columns;

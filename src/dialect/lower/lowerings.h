@@ -5,6 +5,7 @@
 #include <span>
 
 #include "dialect/resolve/scope.h"
+#include "dialect/schema.h"
 #include "dialect/syntax/lowering.h"
 #include "dialect/syntax/statement.h"
 
@@ -40,8 +41,10 @@ inline constexpr char kSetColumnSeparator = '#';
 [[noreturn]] void lower_delete_using(const Write& write, const Source& target, const TokenCursor& cursor);
 
 // MERGE becomes one write for each action, after WITH queries that choose the action of each row.
-[[noreturn]] void lower_merge(const Write& write, const Source& source, const Source& target,
-                              const TokenCursor& cursor);
+[[noreturn]] void lower_merge(const Write& write, const Source& source, bool is_source_volatile,
+                              const Source& target, Schema& schema, const TokenCursor& cursor);
+// Starts the name of the WITH query of each such write.
+inline constexpr std::string_view kMergeActionPrefix = "quorate_write_";
 // Hides the columns that lower_merge has added to the source's, if `table_name` is one of those WITH queries.
 void hide_merge_columns(std::string_view table_name, ResolvedColumns& columns);
 

@@ -13,6 +13,18 @@ constexpr std::string_view kChoicePrefix = "quorate_choice_";
 constexpr std::string_view kKeyPrefix = "quorate_key_";
 // Starts the name of a WITH query whose columns need their table's name, as those of OLD and NEW do.
 constexpr std::string_view kVersionPrefix = "quorate_choice_version_";
+// Ends the name of a WITH query whose first column is a scalar function's. See ResolvedColumn::is_row_value.
+constexpr std::string_view kScalarSuffix = "_scalar";
+
+// Whether a trigger or a constraint of `table_name` can drop an inserted row without an error.
+bool may_skip_inserts(Schema& schema, std::string_view table_name) {
+  return std::ranges::any_of(schema.list_objects(), [&](const SchemaObject& object) {
+    return equals_ignoring_case(object.table_name, table_name) &&
+           has_token(object.sql, [](const Token& token, const Token& next) {
+             return token.is_any({"(", "CONFLICT"}) && next.is("IGNORE");
+           });
+  });
+}
 
 // The expressions of the clause `clause_name` move to a select list, which would allow these calls.
 void check_plain_value(const Expression& value, std::string_view clause_name, const TokenCursor& cursor) {
@@ -37,7 +49,7 @@ void check_plain_value(const Expression& value, std::string_view clause_name, co
 // clause that applies. All of them run before the first write.
 class MergeLowering {
  public:
-  MergeLowering(const Write& write, const Source& source_table, const Source& target,
+  MergeLowering(const Write& write, const Source& source_table, bool is_source_volatile, const Source& target,
                 const TokenCursor& cursor)
       : write_(write),
         target_(target),
@@ -53,15 +65,24 @@ class MergeLowering {
     const TableReference& source = write.block.tables.front();
     source_name_ =
         quote_identifier(source.get_visible_name().empty() ? "quorate_source" : source.get_visible_name());
-    if (source.query != nullptr || !source.calls.empty()) {
-      common_tables_.push_back(fmt::format("quorate_source AS MATERIALIZED (SELECT * FROM {})", source_));
-      source_ = "quorate_source AS " + source_name_;
+    if (std::ranges::any_of(source_table.columns, &ResolvedColumn::is_row_value))
+      name_suffix_ = kScalarSuffix;
+    if (source.query != nullptr || !source.calls.empty() || is_source_volatile) {
+      const std::string name = fmt::format("{}source{}", kChoicePrefix, name_suffix_);
+      common_tables_.push_back(fmt::format("{} AS MATERIALIZED (SELECT * FROM {})", name, source_));
+      source_ = name + " AS " + source_name_;
     }
     source_items_ = format_source_items(source_table);
     for (const std::string& key : list_row_keys(target, "MERGE")) {
       keys_.push_back(quote_identifier(target.name) + "." + quote_identifier(key));
       key_names_.push_back(fmt::format("{}{}", kKeyPrefix, keys_.size()));
     }
+  }
+
+  // Whether the result pairs the inserted rows with those of the source, which it does by their order.
+  bool pairs_inserted_rows() const {
+    return returns_source_ &&
+           std::ranges::count(write_.merge_clauses, MergeAction::kInsert, &MergeClause::action) != 0;
   }
 
   std::string format_statement() {
@@ -90,8 +111,9 @@ class MergeLowering {
   }
 
  private:
-  static std::string format_choice_name(MergeMatch match) {
-    return fmt::format("{}{}", kChoicePrefix, static_cast<int>(match));
+  std::string format_choice_name(MergeMatch match) const {
+    return fmt::format("{}{}{}", kChoicePrefix, static_cast<int>(match),
+                       match == MergeMatch::kTargetOnly ? "" : name_suffix_);
   }
 
   // Each item ends in a comma. Of a table with grants on columns, only those that the statement may read.
@@ -226,7 +248,7 @@ class MergeLowering {
   // Adds the WITH query of the clause `index`. Returns the query of its part of the result.
   std::string add_write(size_t index) {
     const MergeClause& clause = write_.merge_clauses[index];
-    const std::string name = fmt::format("quorate_write_{}", index);
+    const std::string name = fmt::format("{}{}", kMergeActionPrefix, index);
     const std::string items = format_returned_items(clause.action);
     if (returns_source_) return fmt::format("SELECT {} FROM {}", items, add_write_with_rows(index, name));
     common_tables_.push_back(
@@ -293,6 +315,7 @@ class MergeLowering {
   std::string target_text_;
   std::string source_name_;
   std::string source_items_;
+  std::string_view name_suffix_;
   std::vector<std::string> keys_;
   std::vector<std::string> key_names_;
   std::vector<std::string> common_tables_;
@@ -305,6 +328,7 @@ class MergeLowering {
 
 void hide_merge_columns(std::string_view table_name, ResolvedColumns& columns) {
   if (!table_name.starts_with(kChoicePrefix)) return;
+  columns.front().is_row_value = table_name.ends_with(kScalarSuffix);
   for (ResolvedColumn& column : columns) {
     column.is_hidden |= column.name.starts_with(kKeyPrefix) || column.name == "quorate_clause" ||
                         column.name == "quorate_count" || column.name == "quorate_position";
@@ -312,12 +336,17 @@ void hide_merge_columns(std::string_view table_name, ResolvedColumns& columns) {
   }
 }
 
-void lower_merge(const Write& write, const Source& source, const Source& target, const TokenCursor& cursor) {
+void lower_merge(const Write& write, const Source& source, bool is_source_volatile, const Source& target,
+                 Schema& schema, const TokenCursor& cursor) {
   if (std::ranges::any_of(write.common_tables, &CommonTable::is_recursive))
     cursor.throw_error(write.first_token_index, sqlstate::kSyntaxError,
                        "WITH RECURSIVE is not supported for MERGE statement");
-  restart_translation(cursor,
-                      {{write.block.range, MergeLowering(write, source, target, cursor).format_statement()}});
+  MergeLowering lowering(write, source, is_source_volatile, target, cursor);
+  if (lowering.pairs_inserted_rows() && may_skip_inserts(schema, write.target.name))
+    cursor.throw_unsupported(write.first_token_index,
+                             "returning the source's columns from a MERGE whose inserts IGNORE may skip",
+                             "Return columns of the target whose names the source does not have.");
+  restart_translation(cursor, {{write.block.range, lowering.format_statement()}});
 }
 
 }  // namespace quorate::sql

@@ -58,6 +58,7 @@ void Resolver::resolve_common_step(std::span<CommonTable> tables, size_t index, 
                                       : ", ",
                     fmt::join(items, ", "));
     step.tracks_changed_rows = !items.empty();
+    step.is_merge_action = table.name.starts_with(kMergeActionPrefix);
     state.columns = std::move(columns);
   } else {
     if (!state.columns) resolve_common_table(state, scope);

@@ -147,6 +147,11 @@ bool Resolver::resolve_whole_row(Expression& reference, std::string_view table_n
   const Scope* owner = &scope;
   while (std::ranges::none_of(owner->sources, [&](const Source& other) { return &other == source; }))
     owner = owner->parent;
+  if (const ResolvedColumn& column = source->columns.front(); column.is_row_value) {
+    refer_to_column(reference, {owner, source, &column});
+    rewriter_.overwrite_range(reference.range, format_reference(*source, column));
+    return true;
+  }
   std::vector<Expression*> fields;
   std::vector<std::string> names;
   for (const ResolvedColumn& column : source->columns) {

@@ -9,6 +9,7 @@
 #include "dialect/lower/domain_casts.h"
 #include "dialect/resolve/folding.h"
 #include "dialect/resolve/grouping.h"
+#include "dialect/resolve/procedure_parameters.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/lowering.h"
 #include "dialect/syntax/string_forms.h"
@@ -16,18 +17,6 @@
 
 namespace quorate::sql {
 namespace {
-
-// In such a procedure a bare name is always a column. Otherwise `id = :id` would become true for all rows
-// when the column is renamed.
-bool has_colon_parameter(const ProcedureDetails& procedure) {
-  return std::ranges::any_of(procedure.statements, [](const std::string& statement) {
-    const TokenCursor cursor(statement);
-    for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-      if (cursor.get_token(index).kind == TokenKind::kNamedParameter) return true;
-    }
-    return false;
-  });
-}
 
 // Bounds the memory of the placeholders that each * expands to.
 constexpr size_t kPlaceholderNodeCount = 4;
@@ -156,11 +145,7 @@ void Resolver::resolve_parameter(Expression& expression) {
   if (token.kind == TokenKind::kParameter) {
     expression.parameter_number = get_parameter_number(cursor_, expression.token_index);
   } else if (context_.procedure != nullptr) {
-    const std::vector<ProcedureParameter>& parameters = context_.procedure->parameters;
-    if (const ProcedureParameter* parameter = find_by_name(parameters, token.text.substr(1))) {
-      expression.parameter_number = static_cast<uint32_t>(parameter - parameters.data() + 1);
-      rewriter_.replace_token(expression.token_index, fmt::format("?{}", expression.parameter_number));
-    }
+    expression.parameter_number = find_parameter_number(*context_.procedure, token);
   }
   if (is_stored_ || expression.parameter_number == 0 ||
       expression.parameter_number > context_.parameters.size()) {
@@ -171,9 +156,23 @@ void Resolver::resolve_parameter(Expression& expression) {
   coercer_.type_parameter(expression);
   // A procedure's argument is bound in its stored form if it has one.
   if (context_.procedure != nullptr) {
+    rewriter_.replace_token(expression.token_index, fmt::format("?{}", expression.parameter_number));
     expression.type.is_stored_form = true;
     coercer_.widen_numeric(expression);
   }
+}
+
+// As in PostgreSQL, a column or a table hides a parameter of its name, and a result column's alias does not.
+void Resolver::lower_parameter_name(const Expression& reference, const Scope& scope) {
+  if (context_.procedure == nullptr) return;
+  const std::string qualifier = get_qualifier(reference);
+  const std::string name = get_name(reference);
+  if ((!qualifier.empty() && !equals_ignoring_case(qualifier, context_.procedure->name)) ||
+      scope.find_source(qualifier.empty() ? name : qualifier) != nullptr)
+    return;
+  if (std::string text = format_lowered_parameter(*context_.procedure, name, !qualifier.empty());
+      !text.empty())
+    restart_translation(cursor_, {{reference.range, std::move(text)}});
 }
 
 std::string Resolver::get_qualifier(TokenRange range) const {
@@ -243,6 +242,7 @@ void Resolver::refer_to_column(Expression& reference, const ColumnMatch& match) 
 void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
   const std::string qualifier = get_qualifier(expression);
   const std::string name = get_name(expression);
+  lower_parameter_name(expression, scope);
   for (const Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
     const OutputColumn* output = qualifier.empty() ? find_by_name(owner->outputs, name) : nullptr;
     if (output == nullptr || output->item == nullptr || !output->item->name) continue;
@@ -265,12 +265,6 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
       qualifier.empty() && word.is_any({"USER", "CURRENT_ROLE", "CURRENT_CATALOG"}))
     restart_translation(cursor_, {{expression.range, fmt::format(R"("{}"())", to_lower(word.text))}});
   if (resolve_update_marker(expression, scope)) return;
-  // As in PostgreSQL, a column hides a parameter of its name.
-  if (const ProcedureDetails* procedure = context_.procedure;
-      procedure != nullptr && find_by_name(procedure->parameters, name) != nullptr &&
-      !has_colon_parameter(*procedure) &&
-      (qualifier.empty() || (qualifier == procedure->name && scope.find_source(qualifier) == nullptr)))
-    restart_translation(cursor_, {{expression.range, " :" + name}});
   const Source* source = qualifier.empty() ? nullptr : scope.find_source(qualifier);
   if (!qualifier.empty() && source == nullptr) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedTable,

@@ -62,6 +62,7 @@ ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Sc
   rewriter_.overwrite_range(table.name_range, std::move(sql));
   for (ResolvedColumn& column : columns) column.is_hidden = table.alias.starts_with(kSetAliasPrefix);
   // The alias of a function with one column also stands for that column's value.
+  columns.front().is_row_value = columns.size() == 1;
   const std::string& first_name =
       table.column_names.empty() ? columns.front().name : table.column_names.front();
   const std::string& alias = table.alias.empty() ? table.name : table.alias;

@@ -27,7 +27,7 @@ void add_fixed_columns(const Expression& condition, const TokenCursor& cursor,
     if (symbol.is("AND")) add_fixed_columns(operand, cursor, identities);
     if (test.kind == ExpressionKind::kComparison && symbol.is("=") &&
         operand.kind == ExpressionKind::kColumn &&
-        cursor.get_token(test.operands[1 - side].token_index).kind == TokenKind::kNamedParameter) {
+        test.operands[1 - side].kind == ExpressionKind::kParameter) {
       identities.insert(operand.identity);
     }
   }
@@ -35,11 +35,13 @@ void add_fixed_columns(const Expression& condition, const TokenCursor& cursor,
 
 class GroupingCheck {
  public:
-  GroupingCheck(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor)
+  GroupingCheck(const Scope& scope, std::span<Expression* const> keys, bool is_in_procedure,
+                const TokenCursor& cursor)
       : cursor_(cursor) {
     for (Expression* key : keys) key_identities_.insert(get_identity(*key, cursor));
-    for (const Expression& condition : scope.block->conditions)
-      add_fixed_columns(condition, cursor, key_identities_);
+    for (const Expression& condition : scope.block->conditions) {
+      if (is_in_procedure) add_fixed_columns(condition, cursor, key_identities_);
+    }
     for (const ColumnUse& use : scope.progress.grouped_uses) {
       if (!is_key(*use.column) && !has_grouped_primary_key(*use.source))
         ungrouped_uses_.emplace(use.token_index, use);
@@ -125,8 +127,9 @@ bool contains_identity(Expression& expression, size_t identity, const TokenCurso
                              [&](Expression* child) { return contains_identity(*child, identity, cursor); });
 }
 
-void check_grouping(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor) {
-  GroupingCheck check(scope, keys, cursor);
+void check_grouping(const Scope& scope, std::span<Expression* const> keys, bool is_in_procedure,
+                    const TokenCursor& cursor) {
+  GroupingCheck check(scope, keys, is_in_procedure, cursor);
   QueryBlock& block = *scope.block;
   for (const OutputColumn& output : scope.outputs) check.accept_grouped_parts(*output.expression);
   for (Expression& term : block.distinct_terms) check.accept_grouped_parts(term);

@@ -17,6 +17,7 @@ bool contains_identity(Expression& expression, size_t identity, const TokenCurso
 
 // Throws 42803 if the block of `scope` uses a column outside aggregates and `keys`, unless `keys` hold the
 // primary key of the column's table.
-void check_grouping(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor);
+void check_grouping(const Scope& scope, std::span<Expression* const> keys, bool is_in_procedure,
+                    const TokenCursor& cursor);
 
 }  // namespace quorate::sql

@@ -5,6 +5,7 @@
 #include "dialect/catalog/object_names.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
+#include "dialect/resolve/procedure_parameters.h"
 #include "dialect/resolve/resolver.h"
 
 namespace quorate::sql {
@@ -124,6 +125,11 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
       return "array";
     case ExpressionKind::kRow:
       return "row";
+    case ExpressionKind::kParameter: {
+      const Token& token = cursor_.get_token(expression.token_index);
+      if (!is_lowered_parameter(token)) return "";
+      return context_.procedure->parameters.at(find_parameter_number(*context_.procedure, token) - 1).name;
+    }
     case ExpressionKind::kColumn: {
       if (get_qualifier(expression).starts_with(kSetAliasPrefix))
         return std::string(split_once(get_name(expression), kSetColumnSeparator).first);

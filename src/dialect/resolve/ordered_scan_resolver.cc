@@ -35,7 +35,7 @@ std::optional<OrderedScan> Resolver::find_ordered_scan(const QueryBlock& block, 
   const TableReference& table = block.tables.front();
   const bool is_user_table = table.schema.empty() || table.schema == "public" || table.schema == "main";
   if (table.name.empty() || !table.calls.empty() || !is_user_table || !table.column_names.empty() ||
-      scope.has_common_table(table.name))
+      scope.has_common_table(table.name) || changed_rows_.contains(to_lower(table.name)))
     return std::nullopt;
   const Source& source = scope.sources.front();
   OrderedScan scan{.table = quote_identifier(table.name) + " AS " + quote_identifier(source.get_sql_name()),

@@ -236,7 +236,8 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
     lower_grouping_sets(scope, keys, query.blocks.size() == 1, cursor_);
   }
   const bool is_grouped = !keys.empty() || block.having || scope.progress.aggregate_count != 0;
-  if (is_grouped && context_.typing == Typing::kStrict) check_grouping(scope, keys, cursor_);
+  if (is_grouped && context_.typing == Typing::kStrict)
+    check_grouping(scope, keys, context_.procedure != nullptr, cursor_);
   // Without GROUP BY, SQLite groups only if a result column has an aggregate.
   if (block.items.empty()) {
     rewriter_.replace_token(block.range.begin, is_grouped ? "SELECT count(*)" : "SELECT 1");

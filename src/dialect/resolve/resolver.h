@@ -143,6 +143,8 @@ class Resolver {
   void resolve_by_kind(Expression& expression, const Scope& scope);
   static void adopt_operand(Expression& expression);
   void resolve_parameter(Expression& expression);
+  // Restarts the translation if `reference`, which is no column, names a parameter of the procedure.
+  void lower_parameter_name(const Expression& reference, const Scope& scope);
   std::string get_name(const Expression& expression) const;
   // Returns "table", "schema.table" or the empty text. `range` is a column's reference or a *.
   std::string get_qualifier(TokenRange range) const;

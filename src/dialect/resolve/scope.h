@@ -19,8 +19,9 @@ struct ResolvedColumn {
   bool is_merged = false;  // USING or NATURAL has replaced it, so it needs its table's name.
   bool is_key = false;     // Part of its table's primary key.
   bool is_generated = false;
-  Expansion expansion;     // What SQLite may add for each reference.
-  std::string sql_name;    // Of a subquery's column: its unique name in the translation.
+  bool is_row_value = false;  // The result of a scalar function in FROM, which its table's name stands for.
+  Expansion expansion;        // What SQLite may add for each reference.
+  std::string sql_name;       // Of a subquery's column: its unique name in the translation.
   std::string substitute;  // The translation of each reference, if SQLite does not know the column by `name`.
   const ResolvedColumn* origin = nullptr;  // Of a column of USING: the input column that it always equals.
   bool is_beside_effect = false;  // Another column of its subquery or view has an effect for each row.
@@ -44,6 +45,7 @@ struct Source {
   bool is_joined = false;               // An item of UPDATE's FROM clause, as RETURNING sees it.
   bool is_null_extended = false;        // An outer join can replace its row with NULLs.
   bool is_recursive_reference = false;  // To the common table that is being resolved.
+  bool has_arguments = false;           // Its columns are the parameters of an inlined function.
   bool has_rowid = false;               // Set only for a table without a primary key.
   std::string presence_test;   // If so, and if there is one: a condition that holds only for its own rows.
   std::string qualified_name;  // "schema.name", if it is a table without an alias.
@@ -110,6 +112,7 @@ struct BlockProgress {
   size_t window_call_count = 0;
   std::vector<uint32_t> set_call_token_indexes;  // Of set-returning calls outside FROM.
   std::vector<ColumnUse> grouped_uses;           // In the clauses that are evaluated after grouping.
+  std::vector<ColumnUse> key_uses;               // In GROUP BY.
   bool has_eager_effect = false;  // In a FROM item of several rows, or in an aggregate: before LIMIT applies.
   absl::flat_hash_set<size_t> volatile_aggregate_identities;
 

@@ -230,8 +230,14 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   target.qualified_name = get_qualified_name(write.target, {});
   if (write.target.alias.empty() && target.name != write.target.name) target.sql_name = write.target.name;
   if (!write.merge_clauses.empty() || (write.is_delete && !write.block.tables.empty())) {
+    // Both lowerings also name the target in FROM, where a common table would hide it.
+    if (const TokenRange range = write.target.name_range;
+        write.target.schema.empty() && statement_scope.has_common_table(write.target.name))
+      restart_translation(cursor_, {{range, fmt::format("public.{}", cursor_.get_text(range))}});
     Scope scope{.parent = &statement_scope, .sources = {target}};
+    const size_t earlier_volatile_count = call_counts_.volatile_count;
     resolve_joined_tables(write, scope);
+    const bool is_source_volatile = call_counts_.volatile_count != earlier_volatile_count;
     // A view has no key by which to find the joined rows.
     if (!table.view_sql.empty() && !is_stored_) {
       if (write.is_delete) {
@@ -240,8 +246,9 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
       }
       lower_view_write(write, table, context_.schema, cursor_);
     }
-    write.is_delete ? lower_delete_using(write, target, cursor_)
-                    : lower_merge(write, scope.sources.back(), target, cursor_);
+    write.is_delete
+        ? lower_delete_using(write, target, cursor_)
+        : lower_merge(write, scope.sources.back(), is_source_volatile, target, context_.schema, cursor_);
   }
   // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.
   if (write.is_delete && !write.target.alias.empty() && !write.block.items.empty()) {

@@ -4,7 +4,6 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
-#include "dialect/catalog/source_text.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/statement_parsers.h"
@@ -54,7 +53,8 @@ void check_body_statement(std::string_view text, const ProcedureDetails& procedu
   }
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
-    if (token.kind == TokenKind::kParameter ||
+    if ((token.kind == TokenKind::kParameter &&
+         get_parameter_number(cursor, index) > procedure.parameters.size()) ||
         (token.kind == TokenKind::kNamedParameter && !has_parameter(procedure, token.text.substr(1)))) {
       cursor.throw_error(index, sqlstate::kUndefinedParameter,
                          fmt::format("procedure {} has no parameter {}", quote_for_message(procedure.name),
@@ -62,18 +62,6 @@ void check_body_statement(std::string_view text, const ProcedureDetails& procedu
                          "Refer to a parameter as :name.");
     }
   }
-}
-
-// Replaces each $n of `procedure` in the statement `text` with its :name.
-std::string name_numbered_parameters(std::string_view text, const ProcedureDetails& procedure) {
-  const TokenCursor cursor(text);
-  std::vector<TextEdit> edits;
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    if (cursor.get_token(index).kind != TokenKind::kParameter) continue;
-    if (const uint32_t number = get_parameter_number(cursor, index); number <= procedure.parameters.size())
-      edits.push_back({{index, index + 1}, " :" + procedure.parameters[number - 1].name});
-  }
-  return edits.empty() ? std::string(text) : apply_text_edits(cursor, edits);
 }
 
 void read_body(TokenCursor& cursor, ProcedureDetails& procedure) {
@@ -84,7 +72,7 @@ void read_body(TokenCursor& cursor, ProcedureDetails& procedure) {
   cursor.accept_sequence({"LANGUAGE", "SQL"});
   try {
     for (const std::string_view text : split_statements(body)) {
-      procedure.statements.push_back(name_numbered_parameters(text, procedure));
+      procedure.statements.emplace_back(text);
       check_body_statement(procedure.statements.back(), procedure);
     }
   } catch (const SqlException& exception) {

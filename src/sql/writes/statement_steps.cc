@@ -116,7 +116,7 @@ uint64_t CompiledStatement::run_steps(std::vector<Value>& parameters) {
     // The rows stay in `context_.result_bytes`, so the limit of a result bounds all steps together.
     StatementResult result;
     const uint64_t row_count = step->run(parameters, &result);
-    if (!step->prepared_.written_tables.empty()) change_count += row_count;
+    if (step->translation_.is_merge_action) change_count += row_count;
     Blob rows;
     append_packed_values(rows.bytes, result.values);
     parameters.emplace_back(std::move(rows));

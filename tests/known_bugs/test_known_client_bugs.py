@@ -1,0 +1,50 @@
+"""Known issues of COPY, functions, EXECUTE and the catalog. Each test states the right behavior."""
+
+import re
+
+import pytest
+
+pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
+
+
+def test_large_copy_has_one_statement_timestamp(connection, unique_name):
+    connection.execute(f"""CREATE TABLE {unique_name} (
+                               padding TEXT, loaded_at TIMESTAMPTZ DEFAULT statement_timestamp())""")
+    with connection.cursor().copy(f"COPY {unique_name} (padding) FROM STDIN") as copy:
+        copy.write(("x" * 2000 + "\n") * 4500)
+    assert connection.execute(f"SELECT count(DISTINCT loaded_at) FROM {unique_name}").fetchone() == (1,)
+
+
+def test_function_draws_from_a_sequence_late_in_a_large_result(connection, unique_name):
+    connection.execute(f"""CREATE SEQUENCE {unique_name}; CREATE FUNCTION {unique_name}() RETURNS BIGINT
+                           LANGUAGE sql AS $$ SELECT nextval('{unique_name}') $$""")
+    row_count = 5000
+    cursor = connection.execute(f"""
+        SELECT repeat('x', 200), CASE WHEN n = {row_count} THEN {unique_name}() END
+        FROM generate_series(1, {row_count}) AS n""")
+    assert cursor.rowcount == row_count
+
+
+def test_execute_takes_a_request_id_as_an_argument(connection, table):
+    request_id = "$2"
+    connection.execute(f"""PREPARE {table} (INTEGER, TEXT) AS
+                           INSERT INTO {table} VALUES ($1, 'a') WITH (request_id = {request_id})""")
+    for _ in range(2):
+        connection.execute(f"EXECUTE {table} (1, '{table}')")
+    assert connection.execute(f"TABLE {table}").fetchall() == [(1, "a")]
+
+
+def test_input_functions_of_types_are_in_pg_proc(connection):
+    """ruby-pg builds its type maps from this join. Without its rows, false is decoded as the string "f"."""
+    rows = connection.execute("""SELECT t.typname FROM pg_type AS t JOIN pg_proc AS p ON p.oid = t.typinput
+                                  WHERE t.typname IN ('bool', '_int4') ORDER BY 1""").fetchall()
+    assert rows == [("_int4",), ("bool",)]
+
+
+@pytest.mark.parametrize("literal", ["1.0e-05", ".00001"])
+def test_catalog_shows_a_numeric_default_in_plain_digits(connection, unique_name, literal):
+    """ActiveRecord sends the default 0.00001 as 1.0e-05, and reads back only defaults of this pattern."""
+    connection.execute(f"CREATE TABLE {unique_name} (rate FLOAT8 DEFAULT {literal})")
+    query = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = %s::regclass"
+    (default_text,) = connection.execute(query, [unique_name]).fetchone()
+    assert re.fullmatch(r"\d+(\.\d*)?|'.*'::[\w ]+", default_text)
