@@ -1,4 +1,4 @@
-"""Triggers follow the keys that their translations rely on, and dumps keep the values of constants."""
+"""Triggers follow the keys that their translations rely on, and dumps keep what definitions have bound."""
 
 import subprocess
 
@@ -19,6 +19,13 @@ WIDER_KEY_IN_TWO_STATEMENTS = ["ALTER TABLE holds DROP CONSTRAINT holds_pkey",
 @pytest.fixture
 def node(start_cluster):
     return start_cluster("--layout", "1").nodes[0]
+
+
+def copy_database(node, start_cluster):
+    target = start_cluster("--layout", "1").nodes[0]
+    dump = subprocess.check_output([PROGRAM_DIRECTORY / "pg_dump", node.connection_string])
+    subprocess.run(["psql", "--quiet", "--set=ON_ERROR_STOP=1", target.connection_string], input=dump, check=True)
+    return target
 
 
 @pytest.mark.parametrize("changes", [WIDER_KEY, WIDER_KEY_IN_TWO_STATEMENTS])
@@ -54,9 +61,40 @@ def test_dump_keeps_the_instants_of_constants(node, start_cluster, zone):
         CREATE TABLE starts (z TIMESTAMPTZ); CREATE UNIQUE INDEX ON starts (z) WHERE z = '2026-02-01';
         CREATE VIEW first_day AS SELECT *, is_start(paid_at) FROM receipts WHERE paid_at IN ('2026-02-01');
         INSERT INTO receipts DEFAULT VALUES""")
-    target = start_cluster("--layout", "1").nodes[0]
-    dump = subprocess.check_output([PROGRAM_DIRECTORY / "pg_dump", node.connection_string])
-    subprocess.run(["psql", "--quiet", "--set=ON_ERROR_STOP=1", target.connection_string], input=dump, check=True)
+    target = copy_database(node, start_cluster)
     for statement in ["INSERT INTO receipts DEFAULT VALUES RETURNING *", "TABLE first_day",
                       "INSERT INTO starts SELECT paid_at FROM receipts ON CONFLICT DO NOTHING RETURNING *"]:
         assert target.query(statement) == node.query(statement) != []
+
+
+def test_dump_keeps_bound_bodies_and_sqlite_collations(node, start_cluster):
+    node.query("""
+        CREATE TABLE rates (percent INT); INSERT INTO rates VALUES (20);
+        CREATE SCHEMA tenant; CREATE TABLE tenant.rates AS SELECT 0 AS percent;
+        CREATE FUNCTION get_rate() RETURNS INT LANGUAGE sql RETURN (SELECT percent FROM rates);
+        CREATE FUNCTION double_rate() RETURNS INT LANGUAGE sql BEGIN ATOMIC SELECT 2 * get_rate(); END;
+        CREATE FUNCTION list_rates() RETURNS SETOF INT LANGUAGE sql AS 'SELECT percent FROM public.rates';
+        CREATE VIEW all_rates AS SELECT * FROM public.list_rates() list_rates(percent);
+        CREATE TABLE accounts (email TEXT COLLATE NOCASE UNIQUE); INSERT INTO accounts VALUES ('a@example.com')""")
+    target = copy_database(node, start_cluster)
+    assert target.query("TABLE all_rates") == [(20,)]
+    with target.connect() as connection:
+        connection.execute("SET search_path = tenant, public; CREATE TABLE copied (LIKE accounts INCLUDING ALL)")
+        assert connection.execute("SELECT get_rate(), double_rate()").fetchall() == [(20, 40)]
+        for table in ("accounts", "copied"):
+            with expect_sqlstate("23505"):
+                connection.execute(f"INSERT INTO {table} VALUES ('b@example.com'), ('B@EXAMPLE.COM')")
+
+
+def test_trigger_without_a_source_keeps_its_function_and_its_domain(node):
+    node.query(f"""{HOLDS};
+        CREATE DOMAIN positive AS INT;
+        CREATE FUNCTION get_fee() RETURNS INT LANGUAGE sql RETURN 1;
+        CREATE TRIGGER settle AFTER INSERT ON payments BEGIN
+            UPDATE holds SET amount = get_fee()::positive FROM tenants WHERE name = '' AND amount > 0;
+        END;
+        ALTER TABLE holds RENAME amount TO total""")
+    for change in ["CREATE OR REPLACE FUNCTION get_fee() RETURNS INT LANGUAGE sql RETURN 2",
+                   "DROP FUNCTION get_fee", "ALTER DOMAIN positive ADD CHECK (VALUE > 0)"]:
+        with expect_sqlstate("2BP01"):
+            node.query(change)

@@ -9,6 +9,7 @@
 #include "dialect/catalog/typed_literals.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/string_forms.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/types/time_zone.h"
 
 namespace quorate::sql {
@@ -134,6 +135,9 @@ void Catalog::add_table_parts(Schema& schema, CatalogRelation& table, const std:
     const auto get_source = [&](std::string_view translation) {
       return get_portable_source(schema, table.entry, column.entry, translation);
     };
+    for (const char* name : {"nocase", "rtrim"}) {
+      if (has_name(stored.collation_sql, name)) column.sqlite_collation = name;
+    }
     if (!stored.generated_sql.empty()) {
       column.generated = stored.is_stored ? 's' : 'v';
       column.default_text = enclose_expression(normalize_expression(get_source(stored.generated_sql)));

@@ -22,6 +22,7 @@ struct CatalogColumn {
   std::string name;
   int64_t sequence_oid = 0;  // Of an identity column.
   int64_t domain_oid = 0;
+  std::string sqlite_collation;  // "nocase" or "rtrim", which PostgreSQL lacks, or empty.
 };
 
 struct CatalogRelation;

@@ -57,10 +57,13 @@ Value format_type(Context context, Arguments arguments) {
   return has_modifier && type == DeclaredType{kChar} ? "bpchar" : format_catalog_type(context, type);
 }
 
+std::string qualify_text(Context context, const std::string& text, TextSyntax syntax) {
+  return context.qualifies_public() ? qualify_default(context.catalog, text, syntax) : text;
+}
+
 // The catalog's columns of expression trees hold text.
 Value get_expression(Context context, Arguments arguments) {
-  const std::string& text = get_text_argument(arguments[0]);
-  return context.qualifies_public() ? qualify_default(context.catalog, text) : text;
+  return qualify_text(context, get_text_argument(arguments[0]), TextSyntax::kExpressions);
 }
 
 Value get_constraint_definition(Context context, Arguments arguments) {
@@ -69,19 +72,20 @@ Value get_constraint_definition(Context context, Arguments arguments) {
   if (constraint == nullptr &&
       (entry == nullptr || context.catalog.find_domain(entry->parent_oid) == nullptr))
     return {};
-  Value text = constraint != nullptr
-                   ? format_constraint(*constraint, get_flag(arguments, 1), context.qualifies_public())
-                   : format_check(*entry, entry->source, get_flag(arguments, 1));
-  return get_expression(context, {&text, 1});
+  const std::string text =
+      constraint != nullptr
+          ? format_constraint(*constraint, get_flag(arguments, 1), context.qualifies_public())
+          : format_check(*entry, entry->source, get_flag(arguments, 1));
+  return qualify_text(context, text, TextSyntax::kTableElement);
 }
 
 Value get_index_definition(Context context, Arguments arguments) {
   const CatalogRelation* index = find_relation(context, arguments[0], ObjectKind::kIndex);
   if (index == nullptr) return {};
   if (get_flag(arguments, 1)) return format_index_column(*index, get_integer_argument(arguments[1]) - 1);
-  Value text =
+  const std::string text =
       format_index(*index, !get_flag(arguments, 2) || context.qualifies_public(), context.qualifies_public());
-  return get_expression(context, {&text, 1});
+  return qualify_text(context, text, TextSyntax::kStatement);
 }
 
 Value get_view_definition(Context context, Arguments arguments) {
@@ -110,7 +114,10 @@ void normalize_types(Context context, SqlFunction& function) {
   };
   normalize_type(function.result_sql);
   for (auto* list : {&function.parameters, &function.result_columns}) {
-    for (FunctionParameter& parameter : *list) normalize_type(parameter.type_sql);
+    for (FunctionParameter& parameter : *list) {
+      normalize_type(parameter.type_sql);
+      parameter.default_sql = qualify_text(context, parameter.default_sql, TextSyntax::kExpressions);
+    }
   }
 }
 
@@ -118,6 +125,16 @@ std::optional<SqlFunction> find_function(Context context, Value& oid) {
   const CatalogEntry* entry = context.catalog.find_entry(get_integer_argument(oid));
   return entry != nullptr && entry->kind == ObjectKind::kFunction ? std::optional(parse_sql_function(*entry))
                                                                   : std::nullopt;
+}
+
+Value get_function_body(Context context, Arguments arguments) {
+  const std::optional<SqlFunction> function = find_function(context, arguments[0]);
+  if (!function || function->has_string_body) return {};
+  const std::string query = format_query(context, function->query);
+  const TokenCursor definition(context.catalog.find_entry(get_integer_argument(arguments[0]))->source);
+  if (!definition.get_token(function->body_index - 1).is("RETURN"))
+    return fmt::format("BEGIN ATOMIC\n {};\nEND", query);
+  return "RETURN" + query.substr(std::string_view("SELECT").size());
 }
 
 Value get_function_result(Context context, Arguments arguments) {
@@ -466,7 +483,7 @@ const std::vector<CatalogFunction>& get_functions() {
       {"pg_partition_ancestors", {{kRegClass}}, kRegClass, return_null},
       {"pg_get_partkeydef", {{kOid}}, kText, return_null},
       {"pg_get_function_result", {{kOid}}, kText, get_function_result},
-      {"pg_get_function_sqlbody", {{kOid}}, kText, return_null},
+      {"pg_get_function_sqlbody", {{kOid}}, kText, get_function_body},
       {"pg_get_ruledef", {{kOid}, {kOid, kBoolean}}, kText, return_null},
       {"pg_get_statisticsobjdef", {{kOid}}, kText, return_null},
       {"pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null},

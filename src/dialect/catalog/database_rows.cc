@@ -107,13 +107,14 @@ void add_enum_labels(const CatalogContext& context, SystemRows& rows) {
   }
 }
 
-// Of the locales, only those that a column has.
+// Of the locales and of SQLite's collations, only those that a column has.
 void add_collations(const CatalogContext& context, SystemRows& rows) {
   std::map<int64_t, std::string> names = {{kDefaultCollationOid, "default"}, {kCCollationOid, "C"}};
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
     for (const CatalogColumn& column : relation.columns) {
       if (const LocaleCode code = get_locale_code(column.collation))
         names[get_collation_oid(column)] = format_collation_name(code);
+      if (!column.sqlite_collation.empty()) names[get_collation_oid(column)] = column.sqlite_collation;
     }
   }
   for (const auto& [oid, name] : names) {

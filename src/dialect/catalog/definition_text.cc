@@ -3,11 +3,11 @@
 #include <fmt/ranges.h>
 
 #include "dialect/catalog/enums.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/statement_parsers.h"
-#include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
 
@@ -46,12 +46,15 @@ std::string format_typed_literal(Schema& schema, const Token& literal, Type type
 std::string remove_public_schema(std::string_view expression) {
   const TokenCursor cursor(expression);
   std::vector<TextEdit> edits;
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+  const ParsedNames names = find_names(cursor, TextSyntax::kExpressions).value_or(ParsedNames());
+  for (const auto& [index, role, has_schema] : names.objects) {
     const Token& token = cursor.get_token(index);
-    if (token.is("public") && cursor.get_token(index + 1).is(".") &&
-        (cursor.get_token(index - 1).is("::") || cursor.get_token(index + 3).is("(")))
+    // A built-in type would hide the unqualified name.
+    if (has_schema && token.is("public") &&
+        (role != NameRole::kType ||
+         parse_written_type(cursor.get_token(index + 2).text).type == Type::kUnknown))
       edits.push_back({{index, index + 2}, ""});
-    if (cursor.get_token(index - 2).is_any({"nextval", "currval"}) && token.text.starts_with("'public."))
+    if (role == NameRole::kRelationText && token.text.starts_with("'public."))
       edits.push_back({{index, index + 1}, "'" + std::string(split_once(token.text, '.').second)});
   }
   return apply_text_edits(cursor, edits);
@@ -158,27 +161,27 @@ std::string format_sequence_default(const QualifiedName& sequence, bool qualifie
   return fmt::format("nextval({}::regclass)", quote_literal(sequence.format_text(qualifies_public)));
 }
 
-std::string qualify_default(const Catalog& catalog, const std::string& text) {
+std::string qualify_default(const Catalog& catalog, const std::string& text, TextSyntax syntax) {
   const TokenCursor cursor(text);
   std::vector<TextEdit> edits;
   const std::vector<CatalogEntry> functions = catalog.list_entries(ObjectKind::kFunction);
   std::vector<CatalogEntry> types = catalog.list_entries(ObjectKind::kEnum);
   std::ranges::transform(catalog.get_domains(), std::back_inserter(types), &CatalogDomain::entry);
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    const Token& token = cursor.get_token(index);
-    if (token.kind == TokenKind::kString && cursor.get_token(index - 2).is_any({"nextval", "currval"})) {
-      if (const CatalogRelation* sequence = catalog.find_relation(parse_relation_name(unquote_token(token))))
-        edits.push_back({{index, index + 1}, quote_literal(sequence->name.format_text(true))});
-    } else if (token.is_identifier() && cursor.get_token(index + 1).is("(") &&
-               !cursor.get_token(index - 1).is(".")) {
-      if (find_by_name(functions, unquote_token(token)) != nullptr ||
-          token.is_any({"uuid_generate_v4", "uuid_nil", "digest", "hmac", "gen_random_bytes"}))
-        edits.push_back({{index, index + 1}, fmt::format("public.{}", token.text)});
-    } else if (token.is_identifier() && cursor.get_token(index - 1).is("::") &&
-               !cursor.get_token(index + 1).is(".")) {
-      if (find_by_name(types, unquote_token(token)) != nullptr)
-        edits.push_back({{index, index + 1}, fmt::format("public.{}", token.text)});
-    }
+  const ParsedNames names = find_names(cursor, syntax).value_or(ParsedNames());
+  for (const ObjectPosition& position : names.objects) {
+    if (position.has_schema) continue;
+    const std::string name = get_stored_name(cursor, position);
+    const Token& token = cursor.get_token(position.index);
+    if (const CatalogRelation* sequence =
+            position.role == NameRole::kRelationText ? catalog.find_relation(name) : nullptr)
+      edits.push_back({get_name_range(position), quote_literal(sequence->name.format_text(true))});
+    if (position.role == NameRole::kFunction
+            ? find_by_name(functions, name) != nullptr ||
+                  token.is_any(
+                      {"uuid_generate_v4", "uuid_nil", "digest", "hmac", "gen_random_bytes", "similarity"})
+            : position.role == NameRole::kType && find_by_name(types, name) != nullptr &&
+                  parse_written_type(name).type == Type::kUnknown)
+      edits.push_back({get_name_range(position), fmt::format("public.{}", token.text)});
   }
   return apply_text_edits(cursor, edits);
 }
@@ -231,23 +234,28 @@ std::string format_index_column(const CatalogRelation& index, size_t position) {
   return format_identifier(index.columns[position].name);
 }
 
-std::string format_view_query(const CatalogContext& context, const CatalogRelation& view) {
-  const TokenCursor cursor(view.query);
-  const std::set<std::string> common_tables = list_common_table_names(view.query);
+std::string format_query(const CatalogContext& context, const std::string& query) {
+  const TokenCursor cursor(query);
+  const ParsedNames names = find_names(cursor, TextSyntax::kStatement).value_or(ParsedNames());
   std::vector<TextEdit> edits;
-  for (const uint32_t index : list_source_indexes(cursor)) {
-    const bool has_schema = cursor.get_token(index - 1).is(".");
-    const QualifiedName name{
-        has_schema ? fold_identifier(cursor.get_token(index - 2)) : std::string(kPublicSchema),
-        to_lower(unquote_token(cursor.get_token(index)))};
-    const CatalogRelation* relation = context.catalog.find_relation(name.get_stored_name());
-    if (relation == nullptr || common_tables.contains(name.name)) continue;
-    const bool is_visible = context.find_visible_relation(name.name) == relation;
-    if (is_visible && has_schema) edits.push_back({{index - 2, index}, ""});
-    if (!is_visible && !has_schema) edits.push_back({{index, index + 1}, relation->name.format_text(true)});
+  for (const ObjectPosition& position : names.objects) {
+    const CatalogRelation* relation = position.role == NameRole::kRelation
+                                          ? context.catalog.find_relation(get_stored_name(cursor, position))
+                                          : nullptr;
+    if (relation == nullptr) continue;
+    const std::string name = to_lower(relation->name.name);
+    const bool is_visible = context.find_visible_relation(name) == relation;
+    if (is_visible && position.has_schema && std::ranges::count(names.common_table_names, name) == 0)
+      edits.push_back({{position.index, position.index + 2}, ""});
+    if (!is_visible && !position.has_schema)
+      edits.push_back({get_name_range(position), relation->name.format_text(true)});
   }
-  std::string text = apply_text_edits(cursor, edits);
-  if (context.qualifies_public()) text = qualify_default(context.catalog, text);
+  const std::string text = apply_text_edits(cursor, edits);
+  return context.qualifies_public() ? qualify_default(context.catalog, text, TextSyntax::kStatement) : text;
+}
+
+std::string format_view_query(const CatalogContext& context, const CatalogRelation& view) {
+  std::string text = format_query(context, view.query);
   if (view.has_column_list) {
     std::vector<std::string> names;
     std::ranges::transform(view.columns, std::back_inserter(names), &CatalogColumn::name);

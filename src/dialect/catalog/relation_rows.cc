@@ -7,6 +7,7 @@
 #include "dialect/catalog/object_references.h"
 #include "dialect/catalog/privileges.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/catalog/sql_function.h"
 #include "dialect/catalog/type_catalog.h"
@@ -338,6 +339,20 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
                   {"refobjsubid", column_number},
                   {"deptype", type}});
   };
+  std::map<std::string, int64_t> function_oids;
+  for (const CatalogEntry& function : context.catalog.list_entries(kFunction))
+    function_oids[to_lower(function.name)] = function.oid;
+  const auto add_named_objects = [&](const char* table, int64_t oid, const CatalogEntry& definition) {
+    for (const std::string& name : list_named_objects(definition, NameRole::kRelation)) {
+      if (const CatalogRelation* relation = context.catalog.find_relation(name))
+        add_dependency(table, oid, "pg_class", relation->entry.oid, 0, 'n');
+    }
+    if (function_oids.empty()) return;
+    for (const std::string& name : list_named_objects(definition, NameRole::kFunction)) {
+      if (const auto found = function_oids.find(name); found != function_oids.end())
+        add_dependency(table, oid, "pg_proc", found->second, 0, 'n');
+    }
+  };
   for (const CatalogRelation& relation : context.catalog.get_relations()) {
     const CatalogEntry& entry = relation.entry;
     if (entry.kind != kIndex)
@@ -350,19 +365,7 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
       add_dependency("pg_class", entry.oid, "pg_class", entry.parent_oid, 0, 'a');
     if (!relation.query.empty())
       add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", entry.oid, 0, 'i');
-    const TokenCursor query(relation.query);
-    std::set<std::string> source_names;
-    for (const uint32_t index : list_source_indexes(query)) {
-      QualifiedName name{.name = to_lower(unquote_token(query.get_token(index)))};
-      if (query.get_token(index - 1).is("."))
-        name.schema = to_lower(unquote_token(query.get_token(index - 2)));
-      source_names.insert(name.get_stored_name());
-    }
-    for (std::string& name : list_drawn_sequences(relation.query)) source_names.insert(std::move(name));
-    for (const std::string& name : source_names) {
-      if (const CatalogRelation* source = context.catalog.find_relation(name))
-        add_dependency("pg_rewrite", get_rule_oid(relation), "pg_class", source->entry.oid, 0, 'n');
-    }
+    add_named_objects("pg_rewrite", get_rule_oid(relation), {.kind = kView, .source = relation.query});
     for (const CatalogColumn& column :
          entry.kind == kIndex ? std::span<const CatalogColumn>() : relation.columns) {
       if (column.domain_oid != 0 || is_enum_type(column.type.type) || is_enum_array_type(column.type.type)) {
@@ -372,22 +375,17 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
       }
       if (column.default_text.empty()) continue;
       add_dependency("pg_attrdef", column.entry.oid, "pg_class", entry.oid, column.entry.number, 'a');
-      for (const std::string& name : list_drawn_sequences(column.default_text)) {
-        if (const CatalogRelation* sequence = context.catalog.find_relation(name))
-          add_dependency("pg_attrdef", column.entry.oid, "pg_class", sequence->entry.oid, 0, 'n');
-      }
+      add_named_objects("pg_attrdef", column.entry.oid, {.kind = kColumn, .source = column.default_text});
     }
   }
   for (const CatalogDomain& domain : context.catalog.get_domains()) {
     add_dependency("pg_type", domain.entry.oid, "pg_type", get_type_oid(domain.base_type.type), 0, 'n');
-    for (const CatalogEntry& function : context.catalog.list_entries(kFunction)) {
-      const std::string name = to_lower(context.catalog.split_name(function.name).name);
-      if (std::ranges::any_of(domain.checks,
-                              [&](const CatalogEntry& check) { return calls_any(check.source, {name}); }))
-        add_dependency("pg_type", domain.entry.oid, "pg_proc", function.oid, 0, 'n');
-    }
+    add_named_objects("pg_type", domain.entry.oid, domain.entry);
+    for (const CatalogEntry& check : domain.checks) add_named_objects("pg_type", domain.entry.oid, check);
   }
   for (const CatalogEntry& function : context.catalog.list_entries(kFunction)) {
+    // A body that is a string counts too, because a definition that calls it needs its tables.
+    add_named_objects("pg_proc", function.oid, function);
     const std::string result = parse_sql_function(function).result_sql;
     if (result.empty() || parse_written_type(result).type != Type::kUnknown || result.ends_with(']'))
       continue;
@@ -399,6 +397,7 @@ void add_dependencies(const CatalogContext& context, SystemRows& rows) {
     for (const std::string& column : constraint.definition.columns)
       add_dependency("pg_constraint", oid, "pg_class", constraint.table->entry.oid,
                      constraint.table->get_column_number(column), 'a');
+    add_named_objects("pg_constraint", oid, constraint.entry);
     if (constraint.definition.is_key())
       add_dependency("pg_class", constraint.index_oid, "pg_constraint", oid, 0, 'i');
     if (constraint.referenced_table == nullptr) continue;

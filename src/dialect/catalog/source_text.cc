@@ -7,7 +7,6 @@
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
-#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 
@@ -75,16 +74,6 @@ bool reads_column(std::string_view translation, std::string_view column) {
     }
   }
   return false;
-}
-
-std::vector<uint32_t> list_source_indexes(const TokenCursor& cursor) {
-  std::vector<uint32_t> indexes;
-  uint32_t index = 0;
-  for (const Token& token : list_source_tokens(cursor.get_text())) {
-    while (cursor.get_token(index).text.data() < token.text.data()) ++index;
-    indexes.push_back(index);
-  }
-  return indexes;
 }
 
 std::string parse_relation_name(std::string_view text) {

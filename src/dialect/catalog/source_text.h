@@ -20,9 +20,6 @@ std::string normalize_expression(std::string_view expression);
 // `translation` is SQLite's text of an expression of one table's columns, such as a check or an index's key.
 bool reads_column(std::string_view translation, std::string_view column);
 
-// The indexes of the tokens that name the tables, views and common tables of a query, without their schemas.
-std::vector<uint32_t> list_source_indexes(const TokenCursor& cursor);
-
 // Returns the stored name, in lower case, in a text such as 'public."T"'. Throws 42P01 for any other text.
 std::string parse_relation_name(std::string_view text);
 

@@ -112,6 +112,8 @@ int64_t get_operator_class_oid(Type type, std::string_view name) {
 
 int64_t get_collation_oid(const CatalogColumn& column) {
   const Type type = get_scalar_type(column.type.type);
+  if (!column.sqlite_collation.empty())
+    return kLocaleCollationBase - (column.sqlite_collation == "nocase" ? 1 : 2);
   if (column.collation == TextCollation::kImplicitC) return kCCollationOid;
   if (const LocaleCode code = get_locale_code(column.collation)) return kLocaleCollationBase + code;
   return is_text_type(type) || type == Type::kUnknown ? kDefaultCollationOid : 0;

@@ -134,6 +134,24 @@ std::string pin_time_constants(Schema& schema, const CatalogEntry& parent, const
   return apply_text_edits(cursor, edits);
 }
 
+std::string cast_literals(Schema& schema, const CatalogEntry& parent, const CatalogEntry& entry, Type type) {
+  const TokenCursor cursor(entry.source);
+  std::vector<TextEdit> edits;
+  for (const TypedLiteral& literal :
+       list_typed_literals(schema, parent, entry, [](const std::string&) { return true; })) {
+    const uint32_t index = literal.token_index;
+    const Token& previous = cursor.get_token(index - 1);
+    const bool has_type =
+        cursor.get_token(index + 1).is_any({"::", "AS"}) || previous.is_any({"ZONE", "PRECISION", ")"}) ||
+        (previous.is_identifier() && parse_written_type(previous.text).type != Type::kUnknown);
+    if (literal.type.type == type && !has_type)
+      edits.push_back(
+          {{index, index + 1},
+           fmt::format("{}::{}", cursor.get_token(index).text, format_written_type(schema, {type}))});
+  }
+  return apply_text_edits(cursor, edits);
+}
+
 void report_literal_type(const Token& literal, const DeclaredType& type) {
   std::string_view tag = literal.text;
   uint32_t index = 0;

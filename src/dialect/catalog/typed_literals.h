@@ -31,6 +31,9 @@ std::vector<TypedLiteral> list_typed_literals(Schema& schema, const CatalogEntry
 // time zone. The result has the same meaning in every zone.
 std::string pin_time_constants(Schema& schema, const CatalogEntry& parent, const CatalogEntry& entry);
 
+// Returns the source of `entry` with a cast behind each bare string to which its context gives `type`.
+std::string cast_literals(Schema& schema, const CatalogEntry& parent, const CatalogEntry& entry, Type type);
+
 // The translator calls this when it gives the untyped `literal` a type.
 void report_literal_type(const Token& literal, const DeclaredType& type);
 

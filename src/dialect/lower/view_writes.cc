@@ -72,13 +72,18 @@ std::optional<Projection> read_projection(TokenCursor& cursor, Schema& schema, i
   if (!cursor.accept_token("FROM") || cursor.get_token(cursor.get_index() - 2).is("DISTINCT"))
     return std::nullopt;
   const bool is_subquery = cursor.accept_token("(");
-  const std::optional<Projection> source =
+  if (cursor.peek_token(1).is_identifier()) cursor.accept_token("ONLY");
+  std::optional<Projection> source =
       is_subquery ? read_projection(cursor, schema, depth + 1)
                   : find_relation_projection(schema.find_table(read_object_name(cursor)), schema, depth + 1);
   if (!source || (is_subquery && !cursor.accept_token(")"))) return std::nullopt;
   if (cursor.accept_token("AS") || (cursor.peek_token().is_identifier() &&
                                     !cursor.peek_token().is_any({"WHERE", "ORDER", "LIMIT", "OFFSET"})))
     cursor.read_token();
+  const std::vector<std::string> aliases =
+      cursor.peek_token().is("(") ? cursor.read_name_list() : std::vector<std::string>();
+  for (size_t index = 0; index < std::min(aliases.size(), source->columns.size()); ++index)
+    source->columns[index].name = aliases[index];
   Projection result{source->table, {}, source->has_condition || cursor.peek_token().is("WHERE")};
   if (cursor.peek_token().is("WHERE"))
     skip_terms_until(cursor, {"GROUP", "HAVING", "WINDOW", "UNION", "EXCEPT", "INTERSECT", "ORDER", "LIMIT",

@@ -118,7 +118,7 @@ std::vector<Expression> Parser::parse_argument_list() {
 void Parser::parse_collation() {
   const uint32_t begin = cursor_.get_index();
   cursor_.expect_token("COLLATE");
-  cursor_.accept_sequence({"pg_catalog", "."});
+  if (cursor_.accept_sequence({"pg_catalog", "."})) rewriter_.erase_range(cursor_.get_range_from(begin + 1));
   const std::string name = to_lower(cursor_.read_name());
   if (name == "default") {
     rewriter_.erase_range(cursor_.get_range_from(begin));

@@ -1,10 +1,9 @@
 #include "sql/schema/bound_functions.h"
 
-#include "dialect/catalog/source_text.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/sql_function.h"
 #include "dialect/lower/function_calls.h"
 #include "dialect/resolve/scope.h"
-#include "dialect/syntax/object_positions.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "sql/schema/dependents.h"
 
@@ -14,19 +13,16 @@ namespace {
 using enum ObjectKind;
 
 bool has_bound_name(const SqlFunction& function, const CatalogEntry& object) {
-  if (function.has_string_body) return false;
   const NameRole role = object.kind == kFunction                         ? NameRole::kFunction
                         : object.kind == kEnum || object.kind == kDomain ? NameRole::kType
                                                                          : NameRole::kRelation;
-  TokenCursor cursor(function.query);
-  return std::ranges::any_of(list_object_positions(cursor), [&](const ObjectPosition& position) {
-    cursor.set_index(position.index);
-    if (position.role != NameRole::kRelationText)
-      return position.role == role && equals_ignoring_case(read_object_name(cursor), object.name);
-    const std::string name = to_lower(unquote_token(cursor.peek_token()));
-    const std::string expected = to_lower(object.name);
-    return role == NameRole::kRelation && (name == expected || name == "public." + expected);
-  });
+  const auto names_object = [&](const std::string& text, TextSyntax syntax) {
+    return list_named_objects(text, syntax, role).contains(to_lower(object.name));
+  };
+  return (!function.has_string_body && names_object(function.query, TextSyntax::kStatement)) ||
+         std::ranges::any_of(function.parameters, [&](const FunctionParameter& parameter) {
+           return names_object(parameter.default_sql, TextSyntax::kExpressions);
+         });
 }
 
 bool has_signature_type(const SqlFunction& function, const CatalogEntry& object) {
@@ -44,34 +40,27 @@ bool has_signature_type(const SqlFunction& function, const CatalogEntry& object)
 // Whether the body can refer to a column as `name`, without a table's name.
 bool has_unqualified_name(const SqlFunction& function, const std::string& name) {
   const TokenCursor cursor(function.query);
-  std::set<uint32_t> object_indexes;
-  for (const ObjectPosition& position : list_object_positions(cursor)) object_indexes.insert(position.index);
-  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
-    const Token& token = cursor.get_token(index);
-    if (token.is_identifier() && equals_ignoring_case(unquote_token(token), name) &&
-        !object_indexes.contains(index) && !cursor.get_token(index - 1).is_any({".", "AS", "::"}) &&
-        !cursor.get_token(index + 1).is_any({".", "("}))
-      return true;
-  }
-  return false;
+  return std::ranges::any_of(
+      parse_names(cursor, TextSyntax::kStatement).columns, [&](const ReferenceUse& reference) {
+        return reference.range.end == reference.range.begin + 1 && has_last_name(cursor, reference, name);
+      });
 }
 
 // Whether a new column could change the body's result through a natural join or a *. It cannot in
 // EXISTS (SELECT * ...), or behind the result's columns in a body that reads one table.
 bool depends_on_column_set(const SqlFunction& function) {
   const TokenCursor cursor(function.query);
+  const ParsedNames names = parse_names(cursor, TextSyntax::kStatement);
   const bool has_one_table =
-      std::ranges::count(list_object_positions(cursor), NameRole::kRelation, &ObjectPosition::role) == 1;
-  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
-    const Token& previous = cursor.get_token(index - 1);
-    if (previous.is("NATURAL")) return true;
-    if (!cursor.get_token(index).is("*") || !previous.is_any({"SELECT", "DISTINCT", "ALL", ",", "."}))
-      continue;
-    const bool is_harmless = previous.is("SELECT") && cursor.get_token(index + 1).is("FROM") &&
-                             (index == 1 ? has_one_table : cursor.get_token(index - 3).is("EXISTS"));
-    if (!is_harmless) return true;
-  }
-  return false;
+      std::ranges::count(names.objects, NameRole::kRelation, &ObjectPosition::role) == 1;
+  const auto is_harmful_star = [&](const ReferenceUse& star) {
+    return !has_one_table || star.range.begin != 1 || star.range.end != 2 || !cursor.get_token(2).is("FROM");
+  };
+  const auto is_whole_row = [&](const ReferenceUse& reference) {
+    return has_last_name(cursor, reference, "*");
+  };
+  return !names.column_set_blocks.empty() || std::ranges::any_of(names.stars, is_harmful_star) ||
+         std::ranges::any_of(names.columns, is_whole_row);
 }
 
 // A body that does not compile reads nothing.

@@ -1,8 +1,10 @@
 // ALTER COLUMN ... TYPE. The translation of each expression that reads the column depends on its type, so the
 // default, the checks, the indexes and the triggers are translated again from their sources.
 #include "base/sqlstate.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/catalog/stored_columns.h"
+#include "dialect/catalog/typed_literals.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/types/conversion.h"
@@ -69,6 +71,7 @@ class TypeChange {
     const DeclaredType new_type = parse_declared_type(new_column.type_sql);
     const std::vector<SchemaObject> triggers = list_triggers();
     retain_table_columns(context_, table_.name);
+    if (old_type.type != new_type.type) keep_source_types(old_type.type, new_type.type);
 
     StoredTable table = load_stored_table(context_, table_.name);
     StoredColumn& column = *find_by_name(table.columns, column_.name);
@@ -102,6 +105,52 @@ class TypeChange {
   }
 
  private:
+  // PostgreSQL keeps the types that the column has given to the other operands of its expressions, and to its
+  // default. So they are written into the sources.
+  void keep_source_types(Type old_type, Type new_type) const {
+    if (old_type == Type::kUnknown || is_text_type(old_type) || is_enum_type(old_type) ||
+        is_enum_array_type(old_type))
+      return;
+    for (CatalogEntry& entry : context_.schema.get_store().list_children(table_.oid)) {
+      const TokenCursor cursor(entry.source);
+      const std::optional<ParsedNames> names =
+          entry.kind == ObjectKind::kIndex || entry.kind == ObjectKind::kConstraint
+              ? find_names(cursor, get_source_syntax(entry.kind))
+              : std::nullopt;
+      if (entry.oid != column_.oid && !(names && has_column_reference(cursor, *names, column_.name)))
+        continue;
+      const bool loses_fraction =
+          names && is_number_type(old_type) && !is_integer_type(old_type) && is_integer_type(new_type);
+      if (loses_fraction) entry.source = cast_dividends(cursor, *names, entry.kind, old_type);
+      const TimeZoneScope time_zone(get_source_zone(entry));
+      entry.source = pin_time_constants(context_.schema, table_, entry);
+      entry.source = cast_literals(context_.schema, table_, entry, old_type);
+      context_.schema.get_store().update_entry(entry);
+    }
+  }
+
+  // Keeps a division from becoming one of integers.
+  std::string cast_dividends(const TokenCursor& cursor, const ParsedNames& names, ObjectKind kind,
+                             Type type) const {
+    std::set<uint32_t> operand_indexes;  // An index's plain keys and included columns are no operands.
+    bool has_division = false;
+    for (uint32_t index = 0, depth = kind == ObjectKind::kIndex ? 0 : 2; index < cursor.get_token_count();
+         ++index) {
+      const Token& token = cursor.get_token(index);
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : token.is("WHERE") ? 2 : 0;
+      has_division |= token.is("/");
+      if (depth > 1) operand_indexes.insert(index);
+    }
+    std::vector<TextEdit> edits;
+    for (const ReferenceUse& reference : names.columns) {
+      if (has_division && has_last_name(cursor, reference, column_.name) &&
+          operand_indexes.contains(reference.range.begin))
+        edits.push_back({reference.range,
+                         fmt::format("{}::{}", cursor.get_text(reference.range), format_type_name({type}))});
+    }
+    return apply_text_edits(cursor, edits);
+  }
+
   // In the select list of the copy, a set-returning function would delete or repeat rows, and a window
   // function would see only those of one step. A condition refuses both.
   void check_single_value(std::string_view expression) const {

@@ -6,17 +6,19 @@
 
 #include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
+#include "dialect/catalog/typed_literals.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/identifiers.h"
-#include "dialect/syntax/parser.h"
 #include "dialect/syntax/string_forms.h"
 #include "dialect/syntax/table_names.h"
-#include "sql/schema/bound_functions.h"
+#include "dialect/types/time_zone.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/persistence.h"
 #include "sql/schema/sequence_definition.h"
+#include "sql/schema/source_edits.h"
 #include "sql/schema/stored_definition.h"
+#include "sql/schema/table_columns.h"
 #include "sql/schema/table_storage.h"
 
 namespace quorate::sql {
@@ -53,134 +55,24 @@ void record_table_parts(TransactionContext& context, const CatalogEntry& table, 
   }
 }
 
-// A reference to a table in the FROM clause of a view's source.
-struct SourceReference {
-  TokenRange range;
-  bool has_alias = false;
-  bool has_column_list = false;
-  uint32_t visible_name_index = 0;  // Of the alias, or else of the name.
-};
-
-// Returns nothing if a common table may hide `table`.
-std::optional<std::vector<SourceReference>> list_references(const TokenCursor& cursor,
-                                                            const QualifiedName& table) {
-  if (list_common_table_names(cursor.get_text()).contains(to_lower(table.name))) return std::nullopt;
-  std::vector<SourceReference> references;
-  for (const uint32_t index : list_source_indexes(cursor)) {
-    const bool has_schema = cursor.get_token(index - 1).is(".");
-    if (!equals_ignoring_case(unquote_token(cursor.get_token(index)), table.name) ||
-        !equals_ignoring_case(has_schema ? unquote_token(cursor.get_token(index - 2)) : "public",
-                              table.schema))
-      continue;
-    const Token& next = cursor.get_token(index + 1);
-    const bool has_alias =
-        next.is("AS") || (next.is_identifier() && !is_reserved_word(next) &&
-                          !next.is_any({"NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "WINDOW",
-                                        "OFFSET", "FETCH", "FOR", "INDEXED"}));
-    references.push_back({{has_schema ? index - 2 : index, index + 1},
-                          has_alias,
-                          has_alias && cursor.get_token(index + (next.is("AS") ? 3 : 2)).is("("),
-                          index + (next.is("AS") ? 2
-                                   : has_alias   ? 1
-                                                 : 0)});
-  }
-  return references;
-}
-
-// Replaces each reference to `table` in the sources of views by the result of `replace`, under the table's
-// name. That takes the source, and returns the empty text to leave it. A view that cannot follow becomes
-// opaque.
-void replace_view_references(TransactionContext& context, const std::string& table, bool keeps_positions,
-                             absl::FunctionRef<std::string(const std::string&)> replace) {
-  const QualifiedName name = split_stored_name(context.schema, table);
-  for (CatalogEntry& view : context.schema.get_store().list_children(0, kView)) {
-    if (!list_source_names(view.source).contains(to_lower(name.name))) continue;
-    const TokenCursor cursor(view.source);
-    const auto references = list_references(cursor, name);
-    const std::string replacement = replace(view.source);
-    std::vector<TextEdit> edits;
-    bool is_opaque = !references && !replacement.empty();
-    for (const SourceReference& reference : references.value_or(std::vector<SourceReference>())) {
-      is_opaque |= reference.has_column_list && !keeps_positions;
-      if (!replacement.empty())
-        edits.push_back({reference.range,
-                         replacement + (reference.has_alias ? "" : " AS " + format_identifier(name.name))});
-    }
-    view.source = is_opaque ? "" : apply_text_edits(cursor, edits);
-    context.schema.get_store().update_entry(view);
-  }
-}
-
-// Whether the token at `index` is a table's name that stands for its row, as in f(t) and f(t.*).
-bool is_row_value(const TokenCursor& cursor, uint32_t index) {
-  if (!cursor.get_token(index + 1).is(".")) return !cursor.get_token(index - 1).is_any({".", "AS"});
-  return cursor.get_token(index + 2).is("*") && cursor.get_token(index - 1).is("(") &&
-         cursor.get_token(index + 3).is_any({")", "ORDER"}) && !cursor.get_token(index - 2).is("ROW");
-}
-
-// Whether `query` has a * or a natural join, which stands for the columns that existed at its creation.
-bool reads_all_columns(std::string_view query) {
-  const TokenCursor cursor(query);
-  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
-    const Token& previous = cursor.get_token(index - 1);
-    if (previous.is("NATURAL") ||
-        (cursor.get_token(index).is("*") && (previous.is_any({"SELECT", "DISTINCT", "ALL", ","}) ||
-                                             (previous.is(".") && !is_row_value(cursor, index - 2)))))
-      return true;
-  }
-  return false;
-}
-
-// The views and triggers that may use a whole row of `table` as a value. Their translations list its fields.
-std::vector<SchemaObject> list_whole_row_users(TransactionContext& context, const std::string& table) {
-  std::vector<SchemaObject> objects = context.schema.list_objects();
-  std::erase_if(objects, [&](const SchemaObject& object) {
-    if (object.sql.find("quorate_record(") == std::string::npos || !mentions_name(object, table)) return true;
-    if (object.type == "trigger") return false;
-    const std::string source = context.schema.get_store().find_entry({kView}, object.name).value().source;
-    if (source.empty()) return !reads_relation(object, table);
-    const TokenCursor cursor(source);
-    const auto references = list_references(cursor, split_stored_name(context.schema, table));
-    if (!references) return !reads_relation(object, table);
-    const std::vector<uint32_t> source_indexes = list_source_indexes(cursor);
-    for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
-      const auto is_own_name = [&](const SourceReference& reference) {
-        return equals_ignoring_case(unquote_token(cursor.get_token(index)),
-                                    unquote_token(cursor.get_token(reference.visible_name_index)));
-      };
-      if (cursor.get_token(index).is_identifier() && is_row_value(cursor, index) &&
-          std::ranges::count(source_indexes, index) == 0 &&
-          std::ranges::count(*references, index, &SourceReference::visible_name_index) == 0 &&
-          std::ranges::any_of(*references, is_own_name))
-        return false;
-    }
-    return true;
-  });
-  return objects;
-}
-
-// The edits of a view's source find its tables only in FROM.
+// A later column must be hidden from each *.
 std::string expand_table_commands(std::string_view query) {
   const TokenCursor cursor(query);
   std::vector<TextEdit> edits;
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    if (cursor.get_token(index).is("TABLE") && cursor.get_token(index + 1).is_identifier() &&
-        !cursor.get_token(index + 1).is("FROM"))
-      edits.push_back({{index, index + 1}, "SELECT * FROM"});
-  }
+  const ParsedNames names = parse_names(cursor, TextSyntax::kStatement);
+  edits.reserve(names.table_command_indexes.size());
+  for (const uint32_t index : names.table_command_indexes)
+    edits.push_back({{index, index + 1}, "SELECT * FROM"});
   return apply_text_edits(cursor, edits);
 }
 
-// A trigger has too many places for a name, such as the lists of INSERT and UPDATE.
-void discard_trigger_sources(TransactionContext& context, const std::string& table,
-                             const std::string& column) {
-  for (const SchemaObject& object : context.schema.list_objects()) {
-    if (object.type != "trigger" || !mentions_name(object, table)) continue;
-    CatalogEntry trigger = context.schema.get_store().find_entry({kTrigger}, object.name).value();
-    if (!column.empty() && !has_name(trigger.source, column)) continue;
-    trigger.source.clear();
-    context.schema.get_store().update_entry(trigger);
-  }
+// The tables and views that the translation of `view` reads.
+std::set<std::string> list_read_relations(TransactionContext& context, const std::string& view) {
+  std::set<std::string> names = list_source_names(context.schema.find_table(view)->view_sql);
+  std::erase_if(names, [&](const std::string& name) {
+    return !context.schema.get_store().find_entry({kTable, kView}, name);
+  });
+  return names;
 }
 
 }  // namespace
@@ -188,6 +80,7 @@ void discard_trigger_sources(TransactionContext& context, const std::string& tab
 void record_source(TransactionContext& context, CatalogEntry entry, std::string_view source) {
   entry.source = simplify_string_forms(source);
   entry.properties.erase(property::kTimeZone);
+  entry.properties.erase(property::kFormerSource);
   if (!context.time_zone.empty() && source.find_first_of("'$") != std::string_view::npos)
     entry.properties[property::kTimeZone] = context.time_zone;
   context.schema.get_store().update_entry(entry);
@@ -206,7 +99,8 @@ void record_new_object(TransactionContext& context, const SchemaObject& object, 
     relation.properties.erase(property::kHasColumnList);
     if (cursor.get_token(skip_terms_until(cursor, {"AS"}).end - 1).is(")"))
       relation.properties[property::kHasColumnList];
-    return record_source(context, relation, expand_table_commands(get_view_query(text)));
+    return record_source(context, relation,
+                         expand_table_commands(simplify_string_forms(get_view_query(text))));
   }
   const bool is_index = object.type == "index";
   record_source(context, store.find_child(relation.oid, is_index ? kIndex : kTrigger, object.name).value(),
@@ -216,61 +110,6 @@ void record_new_object(TransactionContext& context, const SchemaObject& object, 
 void record_added_column(TransactionContext& context, const std::string& table, std::string_view text) {
   record_table_parts(context, context.schema.get_store().synchronize_relation(table),
                      parse_table_element(text), has_rows(context, table));
-}
-
-void follow_table_rename(TransactionContext& context, const std::string& table,
-                         const QualifiedName& new_name) {
-  replace_view_references(context, table, /*keeps_positions=*/true,
-                          [&](const std::string&) { return new_name.format_text(); });
-  discard_trigger_sources(context, table, "");
-}
-
-void follow_column_change(TransactionContext& context, const CatalogEntry& table, const std::string& column,
-                          const std::string& new_name) {
-  const std::vector<CatalogEntry> children = context.schema.get_store().list_children(table.oid);
-  const bool is_added = !context.schema.get_store().find_child(table.oid, kColumn, column);
-  if (is_added || !new_name.empty()) check_new_column_unbound(context, table, is_added ? column : new_name);
-  // The subquery below would also fix the fields of the table's whole row.
-  for (const SchemaObject& view : list_whole_row_users(context, table.name)) {
-    if (view.type != "view" || (new_name.empty() && !is_added)) continue;
-    const std::string source = context.schema.get_store().find_entry({kView}, view.name).value().source;
-    if (reads_all_columns(source) || has_name(source, column) || has_name(source, new_name))
-      throw_dependent_error(fmt::format(R"(change column "{}" in the whole row of "{}")", column, table.name),
-                            view.type, view.name);
-  }
-  // A subquery presents the table with the columns and the names that the view knows.
-  replace_view_references(
-      context, table.name, /*keeps_positions=*/false, [&](const std::string& source) -> std::string {
-        const bool reads_all = reads_all_columns(source);
-        if ((new_name.empty() && !is_added) ||
-            !(reads_all || has_name(source, column) || has_name(source, new_name)))
-          return "";
-        std::vector<std::string> items;
-        for (const CatalogEntry& entry : children) {
-          if (entry.kind != kColumn || !(reads_all || has_name(source, entry.name))) continue;
-          items.push_back(
-              (equals_ignoring_case(entry.name, column) ? format_identifier(new_name) + " AS " : "") +
-              format_identifier(entry.name));
-        }
-        return fmt::format("(SELECT {} FROM {})",
-                           items.empty() ? "1" : fmt::to_string(fmt::join(items, ", ")),
-                           split_stored_name(context.schema, table.name).format_text());
-      });
-  if (new_name.empty()) return;
-  discard_trigger_sources(context, table.name, column);
-  for (CatalogEntry entry : children) {
-    if ((entry.kind != kColumn && entry.kind != kConstraint && entry.kind != kIndex) ||
-        !has_name(entry.source, column))
-      continue;
-    const TokenCursor cursor(entry.source);
-    const std::optional<ParsedNames> names = find_names(cursor, get_source_syntax(entry.kind));
-    std::vector<TextEdit> edits;
-    for (const ReferenceUse& use : names ? names->columns : std::vector<ReferenceUse>()) {
-      if (has_last_name(cursor, use, column)) edits.push_back({use.range, quote_identifier(new_name)});
-    }
-    entry.source = names ? apply_text_edits(cursor, edits) : "";
-    context.schema.get_store().update_entry(entry);
-  }
 }
 
 void refresh_whole_rows(TransactionContext& context, const std::string& table) {
@@ -295,7 +134,7 @@ std::vector<SchemaObject> list_column_users(TransactionContext& context, const s
 }
 
 void retranslate_objects(TransactionContext& context, std::span<const SchemaObject> objects,
-                         std::string_view change) {
+                         std::string_view change, bool may_read_other_tables) {
   for (const SchemaObject& object : objects) {
     const bool is_view = object.type == "view";
     const CatalogEntry entry =
@@ -310,11 +149,46 @@ void retranslate_objects(TransactionContext& context, std::span<const SchemaObje
     std::vector<std::string> names;
     std::ranges::transform(context.schema.find_table(object.name)->columns, std::back_inserter(names),
                            &TableColumn::name);
+    const std::set<std::string> relations = list_read_relations(context, object.name);
     replace_view(
         context, object,
         fmt::format("CREATE VIEW {} ({}) AS {}", split_stored_name(context.schema, entry.name).format_text(),
                     quote_identifiers(names), entry.source));
+    // Release 0.4.0 has left some sources behind their translations.
+    if (context.schema.find_table(object.name)->columns.size() != names.size() ||
+        (!may_read_other_tables && list_read_relations(context, object.name) != relations))
+      throw_dependent_error(change, object.type, object.name);
   }
+}
+
+bool can_translate(TransactionContext& context, const CatalogEntry& parent, const CatalogEntry& entry) {
+  if (entry.source.empty()) return false;
+  const TimeZoneScope time_zone(get_source_zone(entry));
+  try {
+    translate_source(context.schema, parent, entry);
+  } catch (const SqlException& exception) {
+    if (!is_definition_error(exception.get_error())) throw;
+    return false;
+  }
+  return true;
+}
+
+bool try_retranslate_default(TransactionContext& context, const CatalogEntry& table,
+                             const CatalogEntry& column) {
+  if (find_by_name(context.schema.find_table(table.name)->columns, column.name)->is_generated ||
+      !can_translate(context, table, column))
+    return false;
+  const TimeZoneScope time_zone(get_source_zone(column));
+  set_column_default(context, table, column.name, pin_time_constants(context.schema, table, column));
+  return true;
+}
+
+SchemaObject load_schema_object(TransactionContext& context, const CatalogEntry& entry) {
+  const std::vector<Row> rows = context.connection.run_query(
+      "SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE type = ?1 AND name = ?2 COLLATE NOCASE",
+      {std::string(describe_kind(entry.kind)), entry.name});
+  const Row& row = rows.at(0);
+  return {get_text(row[0]), get_text(row[1]), get_text(row[2]), get_text(row[3])};
 }
 
 void replace_view(TransactionContext& context, const SchemaObject& view, const std::string& text) {
@@ -334,9 +208,12 @@ void replace_view(TransactionContext& context, const SchemaObject& view, const s
   };
   ResolvedColumns new_columns = list_columns();
   if (new_columns.size() > old_columns.size() && !old_columns.empty()) {
-    const std::string added_name = context.schema.find_table(view.name)->columns[old_columns.size()].name;
-    follow_column_change(context, context.schema.get_store().find_entry({kView}, view.name).value(),
-                         added_name, "");
+    std::vector<std::string> added_names;
+    std::ranges::transform(
+        std::span(context.schema.find_table(view.name)->columns).subspan(old_columns.size()),
+        std::back_inserter(added_names), &TableColumn::name);
+    follow_new_columns(context, context.schema.get_store().find_entry({kView}, view.name).value(),
+                       added_names);
     refresh_whole_rows(context, view.name);
   }
   new_columns.resize(old_columns.size());

@@ -12,6 +12,7 @@
 #include "dialect/syntax/table_names.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/dependents.h"
+#include "sql/schema/function_definition.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/table_constraints.h"
 
@@ -165,24 +166,21 @@ void alter_domain(TransactionContext& context, TokenCursor& cursor) {
   }
 }
 
-std::vector<std::pair<CatalogEntry, CatalogEntry>> list_domain_columns(TransactionContext& context,
-                                                                       const CatalogEntry& domain,
-                                                                       std::string_view change) {
+std::vector<std::pair<CatalogEntry, CatalogEntry>> list_domain_columns(
+    TransactionContext& context, const CatalogEntry& domain, std::string_view change,
+    const std::set<int64_t>& dropped_oids) {
   const std::vector<CatalogEntry> entries = context.schema.get_store().list_entries();
   std::vector<std::pair<CatalogEntry, CatalogEntry>> columns;
   for (const CatalogEntry& entry : entries) {
     if (entry.get_property(property::kDomainOid) == std::to_string(domain.oid))
       columns.emplace_back(*std::ranges::find(entries, entry.parent_oid, &CatalogEntry::oid), entry);
-    if (!has_name(entry.source, split_stored_name(context.schema, domain.name).name)) continue;
-    const TokenCursor source(entry.source);
-    const ParsedNames names = find_names(source, get_source_syntax(entry.kind)).value_or(ParsedNames());
-    for (const auto& [index, role, has_schema] : names.objects) {
-      // A signature holds no copy of the checks.
-      if (entry.kind == kFunction && !source.get_token(index - 1).is_any({"::", "AS"})) continue;
-      if (role == NameRole::kType &&
-          find_domain(context.schema, source, index).value_or(CatalogEntry()).oid == domain.oid)
-        throw_dependent_error(change, describe_kind(entry.kind), entry.name);
-    }
+    if (dropped_oids.contains(entry.oid) || dropped_oids.contains(entry.parent_oid) ||
+        !list_named_objects(entry, NameRole::kType).contains(to_lower(domain.name)))
+      continue;
+    // A function's casts, also those of its arguments, are copied only into the definitions that call it.
+    if (entry.kind != kFunction) throw_dependent_error(change, describe_kind(entry.kind), entry.name);
+    for (const SchemaObject& user : list_function_users(context, entry, change, dropped_oids))
+      throw_dependent_error(change, user.type, user.name);
   }
   return columns;
 }

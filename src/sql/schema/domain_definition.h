@@ -12,9 +12,9 @@ namespace quorate::sql {
 void create_domain(TransactionContext& context, TokenCursor& cursor);
 void alter_domain(TransactionContext& context, TokenCursor& cursor);
 // Throws 2BP01 if a definition casts to `domain`. Returns the columns that have it, each with its table.
-std::vector<std::pair<CatalogEntry, CatalogEntry>> list_domain_columns(TransactionContext& context,
-                                                                       const CatalogEntry& domain,
-                                                                       std::string_view change);
+std::vector<std::pair<CatalogEntry, CatalogEntry>> list_domain_columns(
+    TransactionContext& context, const CatalogEntry& domain, std::string_view change,
+    const std::set<int64_t>& dropped_oids = {});
 
 // If `text`, a CREATE TABLE or ALTER TABLE, gives a column a domain or takes one from it, passes equivalent
 // statements to `run_statement` and returns true. Those have no such column.

@@ -1,13 +1,16 @@
 #include "sql/schema/function_definition.h"
 
+#include <ranges>
+
 #include "base/sqlstate.h"
+#include "dialect/catalog/sequences.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/catalog/sql_function.h"
 #include "dialect/catalog/typed_literals.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/function_calls.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/syntax/string_forms.h"
-#include "dialect/syntax/table_names.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
@@ -38,6 +41,41 @@ void check_new_query(TransactionContext& context, const CatalogEntry& entry) {
   } catch (const SqlException& exception) {
     const std::string& code = exception.get_error().sqlstate;
     if (code != sqlstate::kUndefinedTable && code != sqlstate::kUndefinedFunction) throw;
+  }
+}
+
+// The definitions other than functions that call any of `names`, also through other functions. Stored names
+// are in lower case.
+std::vector<CatalogEntry> list_callers(TransactionContext& context, std::set<std::string> names) {
+  std::vector<CatalogEntry> callers;
+  std::multimap<std::string, CatalogEntry> calls;
+  for (const CatalogEntry& entry : context.schema.get_store().list_entries()) {
+    for (const std::string& name : list_named_objects(entry, NameRole::kFunction)) calls.emplace(name, entry);
+  }
+  std::map<int64_t, CatalogEntry> callers_by_oid;
+  for (std::vector<std::string> pending(names.begin(), names.end()); !pending.empty();) {
+    const auto [begin, end] = calls.equal_range(pending.back());
+    pending.pop_back();
+    for (const auto& [name, entry] : std::ranges::subrange(begin, end)) {
+      if (entry.kind != kFunction) callers_by_oid.emplace(entry.oid, entry);
+      if (entry.kind == kFunction && names.insert(to_lower(entry.name)).second)
+        pending.push_back(to_lower(entry.name));
+    }
+  }
+  callers.reserve(callers_by_oid.size());
+  for (auto& [oid, entry] : callers_by_oid) callers.push_back(std::move(entry));
+  return callers;
+}
+
+// Whether each sequence exists from which the default of `column` would now draw.
+bool has_all_sequences(TransactionContext& context, const CatalogEntry& column) {
+  try {
+    return std::ranges::all_of(
+        list_drawn_sequences(translate_generated_definition(context, "SELECT " + column.source).text),
+        [&](const std::string& name) { return find_relation_entry(context, name).has_value(); });
+  } catch (const SqlException& exception) {
+    if (!is_definition_error(exception.get_error())) throw;
+    return false;
   }
 }
 
@@ -73,7 +111,7 @@ void create_function(TransactionContext& context, TokenCursor& cursor) {
   if (!entry) entry = {.kind = kFunction, .name = name.get_stored_name()};
   entry->source = source;
   check_new_query(context, store.add_entry(*entry));
-  retranslate_objects(context, users, change);
+  retranslate_objects(context, users, change, /*may_read_other_tables=*/true);
 }
 
 void alter_function(TransactionContext& context, TokenCursor& cursor) {
@@ -87,33 +125,65 @@ void alter_function(TransactionContext& context, TokenCursor& cursor) {
 std::vector<SchemaObject> list_function_users(TransactionContext& context, const CatalogEntry& function,
                                               std::string_view change,
                                               const std::set<int64_t>& dropped_oids) {
-  const std::vector<CatalogEntry> entries = context.schema.get_store().list_entries();
-  const auto get_bare_name = [&](const CatalogEntry& entry) {
-    return to_lower(split_stored_name(context.schema, entry.name).name);
-  };
-  std::set<std::string> names = {get_bare_name(function)};
-  for (size_t earlier_count = 0; std::exchange(earlier_count, names.size()) != names.size();) {
-    for (const CatalogEntry& entry : entries) {
-      if (entry.kind == kFunction && calls_any(parse_sql_function(entry).query, names))
-        names.insert(get_bare_name(entry));
-    }
-  }
   std::vector<SchemaObject> users;
-  for (const CatalogEntry& entry : entries) {
-    if (entry.kind == kFunction || !calls_any(entry.source, names)) continue;
-    if (dropped_oids.contains(entry.parent_oid)) continue;
+  for (const CatalogEntry& entry : list_callers(context, {to_lower(function.name)})) {
+    if (dropped_oids.contains(entry.parent_oid) ||
+        (entry.kind == kDomain && dropped_oids.contains(entry.oid)))
+      continue;
     if (entry.kind != kView && entry.kind != kTrigger)
       throw_dependent_error(change,
-                            entry.kind == kColumn  ? "column"
-                            : entry.kind == kIndex ? "index"
-                                                   : "constraint",
+                            entry.kind == kColumn       ? "column"
+                            : entry.kind == kConstraint ? "constraint"
+                                                        : describe_kind(entry.kind),
                             entry.name);
-    std::ranges::copy_if(
-        context.schema.list_objects(), std::back_inserter(users), [&](const SchemaObject& object) {
-          return object.type == describe_kind(entry.kind) && equals_ignoring_case(object.name, entry.name);
-        });
+    users.push_back(load_schema_object(context, entry));
   }
   return users;
+}
+
+void refresh_string_bodies(TransactionContext& context, std::string_view verb, std::string_view text) {
+  const bool is_schema = verb == "ALTER SCHEMA";
+  if (!(verb.starts_with("CREATE") || verb.starts_with("ALTER")) ||
+      !(is_schema || Token{.text = verb.substr(verb.rfind(' ') + 1)}.is_any(
+                         {"TABLE", "VIEW", "SEQUENCE", "TYPE", "DOMAIN"})))
+    return;
+  CatalogStore& store = context.schema.get_store();
+  const std::vector<CatalogEntry> functions = store.list_children(0, kFunction);
+  if (functions.empty()) return;
+  // The subject's name, and the new one that ends a rename.
+  const TokenCursor cursor(text);
+  std::set<std::string> bare_names = {
+      to_lower(unquote_token(cursor.get_token(cursor.get_token_count() - 1)))};
+  if (!is_schema) {
+    const std::string subject = get_stored_name(cursor, list_object_positions(cursor).at(0));
+    if (is_temporary_name(subject)) return;
+    bare_names.insert(split_stored_name(context.schema, subject).name);
+  }
+  std::set<std::string> names;
+  for (const CatalogEntry& entry : functions) {
+    const SqlFunction function = parse_sql_function(entry);
+    if (!function.has_string_body) continue;
+    // A sequence's name is inside a string.
+    const auto is_named = [&, body = to_lower(function.query)](const std::string& name) {
+      return body.find(name) != std::string::npos || contains_character(name, '"');
+    };
+    if (is_schema || std::ranges::any_of(bare_names, is_named)) names.insert(to_lower(entry.name));
+  }
+  if (names.empty()) return;
+  context.schema.clear();
+  const bool is_move = cursor.get_token(cursor.get_token_count() - 2).is_any({"TO", "SCHEMA"});
+  const std::string change = "rename an object that the body of a function names";
+  for (const CatalogEntry& entry : list_callers(context, names)) {
+    if (entry.kind == kView || entry.kind == kTrigger) {
+      if (can_translate(context, {}, entry) || (entry.source.empty() && is_move))
+        retranslate_objects(context, std::array{load_schema_object(context, entry)}, change,
+                            /*may_read_other_tables=*/true);
+    } else if (entry.kind == kColumn && has_all_sequences(context, entry)) {
+      const std::vector<CatalogEntry> tables = store.list_children(0, kTable);
+      try_retranslate_default(context, *std::ranges::find(tables, entry.parent_oid, &CatalogEntry::oid),
+                              entry);
+    }
+  }
 }
 
 }  // namespace quorate::sql

@@ -19,4 +19,10 @@ std::vector<SchemaObject> list_function_users(TransactionContext& context, const
                                               std::string_view change,
                                               const std::set<int64_t>& dropped_oids = {});
 
+// Call after the definition `text`. A body that is a string finds its names at each call, so the views,
+// triggers and defaults that have inlined one are translated again if the statement may have given a name
+// another meaning. While the body does not translate, as between two renames, they keep the objects that they
+// have.
+void refresh_string_bodies(TransactionContext& context, std::string_view verb, std::string_view text);
+
 }  // namespace quorate::sql

@@ -2,10 +2,8 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/restored_source.h"
-#include "dialect/catalog/typed_literals.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/table_names.h"
-#include "dialect/types/time_zone.h"
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/object_drop.h"
 #include "sql/schema/table_storage.h"
@@ -18,17 +16,6 @@ using enum ObjectKind;
 bool has_keywords(std::string_view sql, std::string_view first, std::string_view second) {
   return has_token(sql,
                    [&](const Token& token, const Token& next) { return token.is(first) && next.is(second); });
-}
-
-bool can_translate(TransactionContext& context, const CatalogEntry& entry) {
-  const TimeZoneScope time_zone(get_source_zone(entry));
-  try {
-    translate_source(context.schema, {}, entry);
-  } catch (const SqlException& exception) {
-    if (!is_definition_error(exception.get_error())) throw;
-    return false;
-  }
-  return true;
 }
 
 std::map<std::string, std::vector<std::string>> list_keys(const StoredTable& table) {
@@ -54,11 +41,11 @@ void release_grouped_views(TransactionContext& context, const std::string& table
     CatalogEntry view = context.schema.get_store().find_entry({kView}, object.name).value();
     if (view.source.empty()) view.source = restore_source(get_view_query(remove_view_summary(object.sql)));
     // Nothing shows that such a view can do without the key, nor that CASCADE may drop it.
-    if (!can_translate(context, view)) throw_dependent_error(change, object.type, object.name);
+    if (!can_translate(context, {}, view)) throw_dependent_error(change, object.type, object.name);
     views.emplace_back(std::move(object), std::move(view));
   }
   drop_key();
-  std::erase_if(views, [&](const auto& view) { return can_translate(context, view.second); });
+  std::erase_if(views, [&](const auto& view) { return can_translate(context, {}, view.second); });
   for (const auto& [object, view] : views) {
     if (!cascades) throw_dependent_error(change, object.type, object.name);
     drop_dependent_object(context, object);
@@ -79,7 +66,7 @@ void refresh_key_triggers(TransactionContext& context, const StoredTable& earlie
         has_lost_key && (has_keywords(object.sql, "GROUP", "BY") ||
                          (has_keywords(object.sql, "DELETE", "FROM") && has_keywords(object.sql, ")", "IN")));
     if (!may_need_key && !has_keywords(trigger.source, "ON", "CONSTRAINT")) continue;
-    if (!trigger.source.empty() && can_translate(context, trigger)) {
+    if (can_translate(context, {}, trigger)) {
       retranslate_objects(context, {&object, 1}, change);
     } else if (may_need_key) {
       throw_dependent_error(change, object.type, object.name);

@@ -4,13 +4,12 @@
 #include "dialect/catalog/extensions.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
-#include "dialect/syntax/table_names.h"
 #include "sql/schema/definition_support.h"
-#include "sql/schema/dependents.h"
 #include "sql/schema/grants.h"
+#include "sql/schema/label_rename.h"
 #include "sql/schema/materialized_views.h"
 #include "sql/schema/relation_alteration.h"
-#include "sql/schema/table_columns.h"
+#include "sql/schema/source_edits.h"
 #include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
 
@@ -50,23 +49,9 @@ void check_schema_name_free(TransactionContext& context, const std::string& name
 // The translations name an enum by its OID, but the sources by its name.
 void rename_type(TransactionContext& context, CatalogEntry type, const QualifiedName& new_name) {
   check_type_name_free(context, new_name);
-  CatalogStore& store = context.schema.get_store();
-  for (CatalogEntry& entry : store.list_entries()) {
-    TokenCursor cursor(entry.source);
-    std::vector<TextEdit> edits;
-    while (!cursor.is_at_end()) {
-      if (!cursor.read_token().is("::") || !cursor.peek_token().is_identifier()) continue;
-      const uint32_t begin = cursor.get_index();
-      if (equals_ignoring_case(read_qualified_name(cursor).get_stored_name(), type.name) &&
-          parse_written_type(cursor.get_text(cursor.get_range_from(begin))).type == Type::kUnknown)
-        edits.push_back({cursor.get_range_from(begin), new_name.format_text()});
-    }
-    if (edits.empty()) continue;
-    entry.source = apply_text_edits(cursor, edits);
-    store.update_entry(entry);
-  }
+  follow_type_rename(context, type.name, new_name);
   type.name = new_name.get_stored_name();
-  store.update_entry(type);
+  context.schema.get_store().update_entry(type);
 }
 
 std::string read_label(TokenCursor& cursor) {
@@ -128,8 +113,8 @@ void add_label(TransactionContext& context, const CatalogEntry& type, TokenCurso
                    .properties = {{property::kSortOrder, fmt::to_string(order)}}});
 }
 
-// `cursor` is behind RENAME VALUE. Rows store the label, so each that has it is written.
-void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCursor& cursor) {
+// `cursor` is behind RENAME VALUE.
+void run_label_rename(TransactionContext& context, const CatalogEntry& type, TokenCursor& cursor) {
   CatalogStore& store = context.schema.get_store();
   const std::string old_label = cursor.read_string();
   cursor.expect_token("TO");
@@ -139,50 +124,7 @@ void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCu
     throw SqlException(sqlstate::kUndefinedObject,
                        fmt::format("{} is not an existing enum label", quote_for_message(old_label)));
   if (store.find_child(type.oid, kLabel, new_label)) throw_duplicate_label(new_label);
-  label->name = new_label;
-  store.update_entry(*label);
-  context.schema.clear();
-  const auto enum_type = static_cast<Type>(type.oid);
-  const auto has_label = [&](const std::string& sql) {
-    return sql.find(old_label) != std::string::npos && has_token(sql, [&](const Token& token, const Token&) {
-             return token.kind == TokenKind::kString &&
-                    (unquote_token(token) == old_label ||
-                     unquote_token(token).find('"' + old_label + '"') != std::string::npos);
-           });
-  };
-  std::vector<std::string> table_names;
-  for (const CatalogEntry& table : store.list_children(0, kTable)) {
-    for (const TableColumn& column : std::vector(context.schema.find_table(table.name)->columns)) {
-      const bool is_array = column.type.type == get_array_type(enum_type);
-      if (!is_array && column.type.type != enum_type) continue;
-      table_names.push_back(table.name);
-      if (column.is_generated) continue;
-      const std::string name = quote_identifier(column.name);
-      const std::string value =
-          is_array ? fmt::format("array_replace({}::text[], {}, {})::{}", name, quote_literal(old_label),
-                                 quote_literal(new_label), format_written_type(context.schema, column.type))
-                   : quote_literal(new_label);
-      run_unchecked_write(
-          context, table.name,
-          translate_generated_definition(
-              context, fmt::format("UPDATE {} SET {} = {} WHERE {} = {}({}::{})",
-                                   split_stored_name(context.schema, table.name).format_text(), name, value,
-                                   quote_literal(old_label), is_array ? "ANY" : "", name,
-                                   is_array ? "text[]" : "text"))
-              .text);
-      if (!is_array && has_label(column.default_expression))
-        set_column_default(context, table, column.name, quote_literal(new_label));
-    }
-  }
-  // The type of any other literal is not known here.
-  for (const SchemaObject& object : context.schema.list_objects()) {
-    const bool may_use_type = std::ranges::count(table_names, object.table_name) != 0 ||
-                              object.type == "view" || object.type == "trigger" ||
-                              has_name(object.sql, format_enum_name(enum_type));
-    if (may_use_type && has_label(object.sql))
-      throw_dependent_error(fmt::format("rename label {}", quote_for_message(old_label)), object.type,
-                            object.name);
-  }
+  rename_label(context, type, *label, new_label);
 }
 
 CatalogEntry read_commented_column(TransactionContext& context, TokenCursor& cursor) {
@@ -311,7 +253,7 @@ void alter_enum(TransactionContext& context, TokenCursor& cursor) {
     const QualifiedName new_name{cursor.read_name(), name.name};
     if (new_name.schema != name.schema) rename_type(context, type, new_name);
   } else if (cursor.accept_sequence({"RENAME", "VALUE"})) {
-    rename_label(context, type, cursor);
+    run_label_rename(context, type, cursor);
   } else if (!accept_owner_change(context, type, cursor)) {
     cursor.throw_unsupported(
         cursor.get_index(), "this form of ALTER TYPE",

@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/domains.h"
+#include "dialect/catalog/source_names.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/resolve/view_summary.h"
@@ -64,13 +65,14 @@ class Dropper {
         release_enum(entry, change);
         break;
       case kDomain:
-        for (const auto& [table, column] : list_domain_columns(context_, entry, change)) {
+        for (const auto& [table, column] :
+             list_domain_columns(context_, entry, change, list_dropped_oids())) {
           check_may_drop(change, "table", table.name);
           drop_column(context_, table, column.name, cascades_);
         }
         break;
       case kFunction:
-        for (const SchemaObject& user : list_function_users(context_, entry, change, bound_oids_))
+        for (const SchemaObject& user : list_function_users(context_, entry, change, list_dropped_oids()))
           drop_dependent(change, user.type == "view" ? kView : kTrigger, user.name);
         break;
       case kSchema:
@@ -88,6 +90,13 @@ class Dropper {
     context_.schema.clear();
     if (is_materialized_view(entry))
       drop_entry(store_.find_entry({kView}, get_query_name(entry.name)).value());
+  }
+
+  // The objects that the statement drops in any case.
+  std::set<int64_t> list_dropped_oids() const {
+    std::set<int64_t> oids = bound_oids_;
+    oids.insert(postponed_oids_.begin(), postponed_oids_.end());
+    return oids;
   }
 
   std::optional<SchemaObject> find_object(const CatalogEntry& entry) const {
@@ -168,6 +177,26 @@ class Dropper {
         check_may_drop(change, "table", table.name);
         drop_column(context_, table, column.name, cascades_);
       }
+      release_casts(table, entry, change);
+    }
+  }
+
+  // Those to the enum `type` in the checks, the indexes and the columns' expressions of `table`.
+  void release_casts(const CatalogEntry& table, const CatalogEntry& type, const std::string& change) {
+    for (const CatalogEntry& part : store_.list_children(table.oid)) {
+      if (part.kind == kTrigger || !list_named_objects(part, NameRole::kType).contains(to_lower(type.name)) ||
+          !store_.find_child(table.oid, part.kind, part.name))
+        continue;
+      check_may_drop(change, "table", table.name);
+      if (part.kind == kIndex) {
+        drop_entry(part);
+      } else if (part.kind == kConstraint) {
+        drop_constraint(context_, table.name, part.name, cascades_);
+      } else if (find_by_name(context_.schema.find_table(table.name)->columns, part.name)->is_generated) {
+        drop_column(context_, table, part.name, cascades_);
+      } else {
+        set_column_default(context_, table, part.name, "");
+      }
     }
   }
 
@@ -175,7 +204,8 @@ class Dropper {
     const std::vector<CatalogEntry> entries = store_.list_children(0);
     // A bound function must not be dropped before the other tables of the schema that call it.
     for (const CatalogEntry& entry : entries) {
-      if (entry.kind == kFunction && is_schema_member(context_, entry, schema.name))
+      if ((entry.kind == kFunction || entry.kind == kDomain) &&
+          is_schema_member(context_, entry, schema.name))
         postponed_oids_.insert(entry.oid);
     }
     // Functions and types go last, since tables and views may use them.
@@ -195,7 +225,7 @@ class Dropper {
   const bool cascades_;
   std::set<int64_t> visited_oids_;
   std::set<int64_t> bound_oids_;      // The objects whose functions have been released.
-  std::set<int64_t> postponed_oids_;  // The functions of the dropped schemas.
+  std::set<int64_t> postponed_oids_;  // The functions and domains of the dropped schemas.
 };
 
 ObjectKind get_dropped_kind(const Token& keyword) {

@@ -16,6 +16,7 @@
 #include "sql/schema/materialized_views.h"
 #include "sql/schema/persistence.h"
 #include "sql/schema/sequence_definition.h"
+#include "sql/schema/source_edits.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_columns.h"
@@ -123,7 +124,7 @@ void rename_column(TransactionContext& context, const CatalogEntry& table, const
   get_column_entry(context, table, column);
   refuse_rename(list_column_functions(context, table, column), kColumn, column);
   retain_table_columns(context, table.name);
-  follow_column_change(context, table, column, new_name);
+  follow_column_rename(context, table, column, new_name);
   remove_error_position([&] {
     run_sqlite_alteration(context, table.name,
                           fmt::format("ALTER TABLE {} RENAME COLUMN {} TO {}", quote_identifier(table.name),

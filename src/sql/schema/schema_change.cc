@@ -232,6 +232,7 @@ std::string run_schema_change(TransactionContext& context, StatementPlan& plan,
       default:
         tag = run_definition(context, plan, text, parameters);
         finish_definition(context);
+        refresh_string_bodies(context, parsed.verb, text);
         // The digest covers the source instead of the objects' SQL, so that the translator may change.
         context.effects.add_values(text);
     }

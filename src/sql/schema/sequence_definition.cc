@@ -1,6 +1,7 @@
 #include "sql/schema/sequence_definition.h"
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/domains.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/functions/text.h"
 #include "dialect/types/conversion.h"
@@ -216,6 +217,10 @@ void rename_sequence_references(TransactionContext& context, const CatalogEntry&
   for (CatalogEntry& entry : context.schema.get_store().list_entries()) {
     const std::string source = replace_sequence_name(entry.source, sequence, new_name);
     if (std::exchange(entry.source, source) != source) context.schema.get_store().update_entry(entry);
+    if (entry.kind != kDomain || !entry.has_property(property::kDomainDefault)) continue;
+    std::string& value = entry.properties[property::kDomainDefault];
+    value = replace_sequence_name(value, sequence, new_name);
+    context.schema.get_store().update_entry(entry);
   }
 }
 

@@ -18,6 +18,7 @@
 #include "sql/schema/object_drop.h"
 #include "sql/schema/row_rules.h"
 #include "sql/schema/sequence_definition.h"
+#include "sql/schema/source_edits.h"
 #include "sql/schema/sqlite_definition.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_constraints.h"
@@ -245,7 +246,7 @@ void add_column(TransactionContext& context, const CatalogEntry& table, std::str
   const std::string column = TokenCursor(definition).read_name();
   if (context.schema.get_store().find_child(table.oid, ObjectKind::kColumn, column))
     throw_column_error(sqlstate::kDuplicateColumn, table, column, "already exists");
-  follow_column_change(context, table, column, "");
+  follow_new_columns(context, table, {&column, 1});
   if (statement.empty()) {
     remove_error_position([&] {
       run_sqlite_alteration(
@@ -285,7 +286,7 @@ void drop_column(TransactionContext& context, const CatalogEntry& table, const s
   for (const StoredConstraint& constraint : load_stored_table(context, table.name).constraints) {
     if (constraint.has_column(column)) drop_constraint(context, table.name, constraint.name, cascades);
   }
-  follow_column_change(context, table, column, "");
+  follow_column_drop(context, table, column);
   remove_column(context, table, entry, text);
   context.schema.get_store().synchronize_relation(table.name);
 }

@@ -38,6 +38,7 @@ std::string format_column(SchemaCache& schema, const CatalogColumn& column, cons
                                        : format_written_type(schema, column.type));
   if (const LocaleCode code = get_locale_code(column.collation); column.collation != TextCollation::kDefault)
     sql += " COLLATE " + quote_identifier(code != 0 ? format_collation_name(code) : "C");
+  if (!column.sqlite_collation.empty()) sql += " COLLATE " + column.sqlite_collation;
   if (column.is_not_null && is_table) sql += " NOT NULL";
   if (column.identity != '\0' && parts.contains("identity"))
     sql += fmt::format(" GENERATED {} AS IDENTITY", column.identity == 'a' ? "ALWAYS" : "BY DEFAULT");
