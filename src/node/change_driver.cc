@@ -27,6 +27,7 @@ constexpr uint64_t kBusyEntryCount = 4;
 constexpr Duration kMaxRoundTrip = milliseconds(100);
 constexpr size_t kMaxWindowBytes = 4 * kMiB;
 constexpr size_t kMaxWindowStepCount = 64;
+constexpr size_t kFirstStepUnitCount = 64;
 constexpr Duration kRetryDelay = milliseconds(50);
 constexpr Duration kCheckpointDelay = milliseconds(10);
 constexpr Duration kProgressInterval = milliseconds(500);
@@ -64,7 +65,9 @@ class ChangeDriverThread::Driver final : public sql::ChangeDriver {
   Driver(const Driver&) = delete;
   ~Driver() override { stepping_driver_count -= is_stepping_ ? 1 : 0; }
 
-  void run_change() {
+  // Returns false if a step was too large. Another driver must then continue the change, with smaller ones.
+  bool try_run_change(size_t first_unit_count) {
+    step_unit_count_ = first_unit_count;
     add_step(sql::TakeOverChange{id_, driver_id_}, 0);
     wait_for_steps();
     try {
@@ -76,10 +79,15 @@ class ChangeDriverThread::Driver final : public sql::ChangeDriver {
       add_advance(std::nullopt, 0, /*is_last=*/true);
       wait_for_steps();
     } catch (const SqlException& exception) {
+      // The steps of an index have a bounded size, and a new driver would scan the table again.
+      if (exception.get_error().sqlstate == sqlstate::kProgramLimitExceeded && failed_unit_count_ > 1 &&
+          change_.request.kind != sql::ChangeKind::kIndex)
+        return false;
       window_.clear();
       add_step(sql::FailChange{id_, driver_id_, exception.get_error()}, 0);
       wait_for_steps();
     }
+    return true;
   }
 
  private:
@@ -206,7 +214,10 @@ class ChangeDriverThread::Driver final : public sql::ChangeDriver {
           [&] { return (has_outcome = step.outcome.has_value()) || (!awaits_all && !is_window_full()); });
       if (!has_outcome) return;
       if (const std::optional<Error>& error = step.outcome->result.error) {
-        if (!is_transient_error(*error)) throw SqlException(*error);
+        if (!is_transient_error(*error)) {
+          failed_unit_count_ = step.unit_count;
+          throw SqlException(*error);
+        }
         resend_steps();
       } else {
         record_success(step);
@@ -279,7 +290,8 @@ class ChangeDriverThread::Driver final : public sql::ChangeDriver {
   bool is_busy_ = true;
   bool is_stepping_ = false;
   Duration min_latency_ = Duration::max();
-  size_t step_unit_count_ = 64;
+  size_t step_unit_count_ = 0;
+  size_t failed_unit_count_ = 0;
   std::chrono::duration<double> unit_duration_{};  // A moving average.
 };
 
@@ -288,7 +300,9 @@ ChangeDriverThread::ChangeDriverThread(Database& database, int64_t change_id, Co
       thread_(start_thread("schema_change", [&database, change_id, connection_id, events = events_] {
         const absl::Cleanup finish = [&] { events->is_finished = true; };
         try {
-          Driver(database, change_id, connection_id, events).run_change();
+          size_t unit_count = kFirstStepUnitCount;
+          while (!Driver(database, change_id, connection_id, events).try_run_change(unit_count))
+            unit_count = 1;
         } catch (const DriverEnded&) {
           spdlog::debug("the driver of schema change {} has ended early", change_id);
         } catch (const SqlException& exception) {

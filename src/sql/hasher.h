@@ -22,6 +22,8 @@ class Hasher {
     buffer_.append(other.buffer_.get_bytes().begin(), other.buffer_.get_size());
   }
 
+  // Like add_values(value, text) for the value with `encoding`, but it does not copy a long `text`.
+  void add_long_text(std::string_view encoding, std::string_view text);
   void add_result(const StatementResult& result);
 
   // Returns the digest and starts a new sequence.

@@ -10,8 +10,7 @@ namespace {
 
 // A load in steps takes table locks and changes the schema twice, which a smaller COPY does not repay.
 constexpr size_t kMaxSmallBytes = 8 * kMiB;
-// The digest has one part for each piece, so this size belongs to the fingerprints of stored requests.
-constexpr size_t kPieceBytes = kMiB;
+constexpr size_t kPieceBytes = sql::kCopyDigestPieceBytes;
 constexpr std::string_view kTerminator = "\\.\n";
 // A step ends with the row that takes it to this size.
 constexpr size_t kMaxStepBytes = 256 * kKiB;
@@ -51,6 +50,10 @@ std::string CopyInput::take_data() {
   std::string data(file_->get_size(), '\0');
   file_->read_at(0, data);
   return data += buffer_;
+}
+
+sql::Fingerprint CopyInput::compute_command_fingerprint(const sql::CopyDetails& copy) const {
+  return sql::compute_copy_fingerprint(copy, FileMapping(*file_).get_bytes());
 }
 
 void CopyInput::start_reading(const sql::CopyOptions& options, std::vector<sql::Column> columns,

@@ -2,7 +2,7 @@
 
 #include "base/temporary_file.h"
 #include "dialect/types/copy_format.h"
-#include "sql/hasher.h"
+#include "sql/request_ids/copy_fingerprint.h"
 
 namespace quorate::pgwire {
 
@@ -28,6 +28,8 @@ class CopyInput {
 
   // Depends only on the data.
   std::string get_digest() const { return encode(hasher_.get_digest()); }
+  // The one that the COPY has as one command. Blocks.
+  sql::Fingerprint compute_command_fingerprint(const sql::CopyDetails& copy) const;
   void start_reading(const sql::CopyOptions& options, std::vector<sql::Column> columns,
                      std::string time_zone);
 

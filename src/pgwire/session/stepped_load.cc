@@ -22,9 +22,11 @@ constexpr Duration kMaxCheckpointDelay = 20 * kStepDuration;  // Of each step.
 
 }  // namespace
 
-Task<> SteppedLoad::begin_load(const HeldLoad& load, std::vector<sql::LoadId> earlier_ids) {
+Task<> SteppedLoad::begin_load(const HeldLoad& load, std::vector<sql::LoadId> earlier_ids, StepWait wait) {
+  wait_ = std::move(wait);
   add_step(sql::BeginLoad{load.id, load.definition, std::move(earlier_ids)}, 0);
-  return collect_outcomes(/*awaits_all=*/true);
+  co_await collect_outcomes(/*awaits_all=*/true);
+  wait_ = {};
 }
 
 Task<> SteppedLoad::load_rows(HeldLoad& load, std::shared_ptr<CopyInput> input, int64_t time_us) {
@@ -61,6 +63,8 @@ void SteppedLoad::submit_step(const std::shared_ptr<SentStep>& step) {
                              .priority = priority_,
                              .deadline = interrupt_.deadline,
                              .load = {.is_admitted_block = true}};
+  request.lock_fence = wait_.lock_fence;
+  request.lock_timeout_ms = wait_.lock_timeout_ms;
   request.command.statements.front().step = step->step;
   step->sent_at = Clock::now();
   step->outcome.reset();

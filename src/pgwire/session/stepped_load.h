@@ -15,6 +15,13 @@ struct HeldLoad {
   std::shared_ptr<void> token;
   uint64_t step_count = 0;
   uint64_t row_count = 0;
+  size_t statement_index = 0;  // In the transaction, of the statement that publishes it.
+};
+
+// How the first step of a load or of a stepped change waits for those of other transactions.
+struct StepWait {
+  uint32_t lock_timeout_ms = 0;
+  std::shared_ptr<const node::LockFence> lock_fence;  // It releases nothing, and only reveals deadlocks.
 };
 
 // Sends the steps of one COPY to the master, and again after a failover. It sizes them by the time that they
@@ -26,7 +33,7 @@ class SteppedLoad {
   SteppedLoad(SessionContext& context, sql::Statement copy, Priority priority, node::Interrupt interrupt)
       : context_(context), copy_(std::move(copy)), priority_(priority), interrupt_(std::move(interrupt)) {}
 
-  Task<> begin_load(const HeldLoad& load, std::vector<sql::LoadId> earlier_ids);
+  Task<> begin_load(const HeldLoad& load, std::vector<sql::LoadId> earlier_ids, StepWait wait);
   // Adds the rows of `input`, which has started reading, to the load, and checks their keys.
   Task<> load_rows(HeldLoad& load, std::shared_ptr<CopyInput> input, int64_t time_us);
   // Of the last step.
@@ -56,6 +63,7 @@ class SteppedLoad {
   const Priority priority_;
   const node::Interrupt interrupt_;
 
+  StepWait wait_;
   std::deque<std::shared_ptr<SentStep>> window_;
   sql::LoadProgress progress_;
   Index commit_index_;

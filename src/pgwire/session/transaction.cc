@@ -203,6 +203,7 @@ Task<> Transaction::look_up_request_id(bool is_linearizable) {
 void Transaction::record_error() {
   if (state_.status == TransactionStatus::kIdle || state_.is_commit_requested) return roll_back();
   if (state_.savepoints.empty()) roll_back();  // Nothing can resume it, so its snapshot is released now.
+  if (!has_deferred_statements()) release_unpublished_load();
   state_.status = TransactionStatus::kFailed;
 }
 
@@ -215,7 +216,8 @@ void Transaction::end_transaction(bool is_committed) {
   if (state_.has_ddl) ++context_.ddl_count;
   if (!is_committed) {
     context_.portals.remove_uncommitted();
-    for (const HeldChange& change : state_.changes) submit_undo(change);
+    for (const HeldChange& change : state_.changes) submit_undo(change.lease_id);
+    for (const HeldLoad& load : state_.loads) submit_undo(load.id);
   }
   context_.portals.end_transaction();
   if (is_committed && !state_.updated_rows.empty() && !state_.has_read_back) read_back_table_.clear();

@@ -100,6 +100,7 @@ class Transaction {
     int64_t id = 0;
     int64_t lease_id = 0;
     std::shared_ptr<void> token;
+    sql::ChangeRequest request;
   };
 
   struct State {
@@ -188,7 +189,11 @@ class Transaction {
 
   // In transaction_loads.cc.
   Task<sql::LoadPlan> plan_load(sql::Statement copy);
-  HeldLoad* find_extensible_load(const sql::LoadDefinition& definition);
+  bool can_extend_load(const sql::LoadDefinition& definition) const;
+  std::string find_own_obstacle(const sql::LoadPlan& plan) const;
+  StepWait make_step_wait();
+  Task<> begin_load(SteppedLoad& steps, const sql::Statement& copy, const sql::LoadPlan& plan);
+  void release_unpublished_load();
   Task<sql::PublishLoad> run_load(const sql::Statement& copy, const sql::ParsedStatement& parsed,
                                   std::shared_ptr<CopyInput> input, sql::LoadPlan plan,
                                   node::Interrupt interrupt);
@@ -206,7 +211,7 @@ class Transaction {
   Task<> pause_change(Duration duration, node::Interrupt interrupt);
   Task<> replay_block(std::span<const sql::Statement> finished);
   Task<> undo_last_change();
-  void submit_undo(const HeldChange& change);
+  void submit_undo(int64_t lease_id);
   Task<> wait_for_undos();
 
   // In transaction_locks.cc.

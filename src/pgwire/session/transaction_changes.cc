@@ -38,15 +38,10 @@ class RequestHistory {
   std::map<std::pair<std::string, std::string>, std::set<int64_t>> variant_ids_;
 };
 
-// Whether the rows have caused the error, which the transaction's own writes may then have corrected.
-bool is_data_error(const Error& error) {
-  return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23");
-}
-
 // For the error of a statement that has succeeded before a change began. Its hidden index or trigger may have
 // refused a row that the transaction removes or corrects before the statement of that change.
 bool may_be_caused_by_change(const Error& error) {
-  return is_data_error(error) || error.sqlstate == sqlstate::kSerializationFailure;
+  return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23") || error.sqlstate == sqlstate::kSerializationFailure;
 }
 
 uint64_t get_semantics_hash() {
@@ -135,6 +130,9 @@ Task<node::WriteOutcome> Transaction::begin_change(sql::BeginChange step, node::
                                .deadline = interrupt.deadline,
                                .load = {.is_admitted_block = true}};
     request.command.statements.push_back(sql::make_step_statement(step));
+    const StepWait wait = make_step_wait();
+    request.lock_fence = wait.lock_fence;
+    request.lock_timeout_ms = wait.lock_timeout_ms;
     node::WriteOutcome outcome = co_await context_.client.execute_write(std::move(request));
     const std::optional<Error>& error = outcome.result.error;
     if (!error || !node::is_transient_error(*error)) co_return outcome;
@@ -184,12 +182,12 @@ Task<std::optional<sql::ChangeOptions::Outcome>> Transaction::run_change(sql::Ne
   const sql::BeginChange step{std::move(needed.request), node::generate_random_id(),
                               context_.cancel_key.process_id,
                               state_.loads.empty() && state_.changes.size() == held_count};
-  state_.changes.push_back({id, step.lease_id, context_.resources.database.hold_lease(step.lease_id)});
+  state_.changes.push_back({id, step.lease_id, context_.resources.database.hold_lease(step.lease_id), step.request});
   std::optional<Error> interruption;
   try {
     const node::WriteOutcome begun = co_await begin_change(step, interrupt);
     if (const std::optional<Error>& error = begun.result.error) {
-      if (is_retry_error(*error)) throw SqlException(*error);
+      if (is_retry_error(*error) || error->sqlstate == sql::kLockNotAvailable) throw SqlException(*error);
       co_return without_steps;
     }
     state_.change_index = std::max(state_.change_index, begun.commit_index);
@@ -201,7 +199,8 @@ Task<std::optional<sql::ChangeOptions::Outcome>> Transaction::run_change(sql::Ne
     const std::optional<Error> failure = co_await wait_for_change(id, interrupt);
     if (!failure) co_return std::nullopt;
     state_.changes.pop_back();
-    if (needed.has_written_table && is_data_error(*failure)) co_return without_steps;
+    // The steps have seen the committed rows and objects, which the transaction may have corrected or created.
+    if (needed.has_written_table || failure->sqlstate.starts_with("42")) co_return without_steps;
     co_return sql::ChangeOptions::Outcome{id, failure};
   } catch (const SqlException& exception) {
     interruption = exception.get_error();
@@ -211,17 +210,17 @@ Task<std::optional<sql::ChangeOptions::Outcome>> Transaction::run_change(sql::Ne
 }
 
 Task<> Transaction::undo_last_change() {
-  submit_undo(state_.changes.back());
+  submit_undo(state_.changes.back().lease_id);
   state_.changes.pop_back();
   return wait_for_undos();
 }
 
 // The connection's later writes follow it.
-void Transaction::submit_undo(const HeldChange& change) {
+void Transaction::submit_undo(int64_t lease_id) {
   node::WriteRequest request{.command = {.user = context_.user},
                              .deadline = Clock::now() + kUndoTimeout,
                              .load = {.is_admitted_block = true}};
-  request.command.statements.push_back(sql::make_step_statement(sql::AbortChange{change.lease_id}));
+  request.command.statements.push_back(sql::make_step_statement(sql::AbortChange{lease_id}));
   ++pending_undo_count_;
   context_.client.submit_write(std::move(request), [this](const node::WriteOutcome& outcome) {
     --pending_undo_count_;

@@ -21,12 +21,16 @@ bool is_same_load(const sql::LoadDefinition& left, const sql::LoadDefinition& ri
   return left.table == right.table && left.locks == right.locks && left.schema_digest == right.schema_digest;
 }
 
-// Whether a later load would write a table that `earlier` has locked.
-bool has_conflict(const sql::LoadDefinition& earlier, const sql::LoadDefinition& later) {
-  return std::ranges::any_of(later.locks, [&](const sql::TableLock& lock) {
+// Whether `writer` writes a table that `other` has locked.
+bool writes_locked_table(const sql::LoadDefinition& writer, const sql::LoadDefinition& other) {
+  return std::ranges::any_of(writer.locks, [&](const sql::TableLock& lock) {
     return lock.mode == sql::TableLockMode::kFork &&
-           std::ranges::count(earlier.locks, lock.table, &sql::TableLock::table) != 0;
+           std::ranges::count(other.locks, lock.table, &sql::TableLock::table) != 0;
   });
+}
+
+bool is_undone(const HeldLoad& load, const sql::LoadPlan& plan) {
+  return std::ranges::count(plan.unpublished_load_ids, load.id) != 0;
 }
 
 }  // namespace
@@ -46,13 +50,80 @@ Task<sql::LoadPlan> Transaction::plan_load(sql::Statement copy) {
 }
 
 // The last statement of the transaction may be a COPY into the same table.
-HeldLoad* Transaction::find_extensible_load(const sql::LoadDefinition& definition) {
-  if (state_.loads.empty() || state_.executed.empty() || state_.executed.back().step.empty()) return nullptr;
-  HeldLoad& load = state_.loads.back();
-  const sql::Step step = decode<sql::Step>(state_.executed.back().step);
-  return std::get<sql::PublishLoad>(step).id == load.id && is_same_load(load.definition, definition)
-             ? &load
-             : nullptr;
+bool Transaction::can_extend_load(const sql::LoadDefinition& definition) const {
+  return !state_.loads.empty() && state_.loads.back().statement_index + 1 == state_.executed.size() &&
+         is_same_load(state_.loads.back().definition, definition);
+}
+
+// The transaction's own loads and changes last until it ends, even after ROLLBACK TO.
+std::string Transaction::find_own_obstacle(const sql::LoadPlan& plan) const {
+  for (const HeldLoad& earlier : state_.loads) {
+    if (writes_locked_table(plan.definition, earlier.definition) ||
+        (is_undone(earlier, plan) && writes_locked_table(earlier.definition, plan.definition)))
+      return "an earlier large COPY of its transaction uses one of its tables";
+  }
+  for (const auto& [table, mode] : plan.definition.locks) {
+    for (const HeldChange& change : state_.changes) {
+      if (mode == sql::TableLockMode::kFork && change.request.follows_table(table))
+        return fmt::format("its transaction has created or altered the table \"{}\"", table);
+    }
+  }
+  return "";
+}
+
+StepWait Transaction::make_step_wait() {
+  StepWait wait{static_cast<uint32_t>(
+      std::min<int64_t>(context_.settings.get_values().lock_timeout.count(), UINT32_MAX))};
+  if (const std::shared_ptr<const node::LockFence> fence = context_.locks.make_commit_fence())
+    wait.lock_fence = std::make_shared<const node::LockFence>(node::LockFence{.lease_number = fence->lease_number});
+  return wait;
+}
+
+// Appends to `state_.loads`, even if it throws.
+Task<> Transaction::begin_load(SteppedLoad& steps, const sql::Statement& copy, const sql::LoadPlan& plan) {
+  std::vector<sql::LoadId> earlier_ids;
+  for (const HeldLoad& earlier : state_.loads) {
+    if (!is_undone(earlier, plan)) earlier_ids.push_back(earlier.id);
+  }
+  // Others may be waiting for this transaction, so its own wait could close a cycle.
+  const bool may_wait = state_.loads.empty() && state_.changes.empty();
+  StepWait wait = may_wait ? make_step_wait() : StepWait{.lock_timeout_ms = 1};
+  const sql::LoadId id = node::generate_random_id();
+  state_.loads.push_back({.id = id,
+                          .definition = plan.definition,
+                          .token = context_.resources.database.hold_lease(id),
+                          .statement_index = state_.executed.size()});
+  try {
+    co_await steps.begin_load(state_.loads.back(), std::move(earlier_ids), std::move(wait));
+  } catch (const SqlException& exception) {
+    if (may_wait || exception.get_error().sqlstate != sql::kLockNotAvailable) throw;
+    throw SqlException(Error{
+        .sqlstate = sqlstate::kSerializationFailure,
+        .message = "another transaction has a large COPY or a schema change in steps on a table of this COPY",
+        .hint = "A transaction that has one of these itself does not wait. Retry it."});
+  }
+  if (!state_.has_ddl) co_return;
+  // The commit repeats the block's statements under the load's locks, and the load has seen none of them.
+  state_.change_index = std::max(state_.change_index, steps.get_commit_index());
+  co_await replay_block({});
+  const sql::LoadPlan locked_plan = co_await plan_load(copy);
+  if (std::ranges::count(locked_plan.violated_load_ids, id) != 0) {
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       "its transaction has created or altered a table, a view or an enum that it uses");
+  }
+}
+
+// Call after an error. The transaction's later statements would otherwise wait for the load.
+void Transaction::release_unpublished_load() {
+  if (state_.loads.empty()) return;
+  const HeldLoad& load = state_.loads.back();
+  if (load.statement_index < state_.executed.size()) {
+    // The commit skips a statement whose error it could not repeat.
+    const std::optional<sql::Expectation>& expectation = state_.executed[load.statement_index].expectation;
+    if (!expectation || expectation->result_digest != sql::Digest{}) return;
+  }
+  submit_undo(load.id);
+  state_.loads.pop_back();
 }
 
 // Repeats the block's statements on a snapshot that has the load.
@@ -76,30 +147,20 @@ Task<sql::PublishLoad> Transaction::run_load(const sql::Statement& copy, const s
           parsed.priority ? std::get_if<std::string>(&parsed.priority->get_value(copy.parameters)) : nullptr)
     priority = parse_priority(*text);
   SteppedLoad steps(context_, copy, priority, std::move(interrupt));
-  HeldLoad* const extended_load = find_extensible_load(plan.definition);
-  HeldLoad load =
-      extended_load != nullptr ? *extended_load : HeldLoad{node::generate_random_id(), plan.definition};
-  if (extended_load == nullptr) {
-    std::vector<sql::LoadId> earlier_ids;
-    for (const HeldLoad& earlier : state_.loads) {
-      if (std::ranges::count(plan.unpublished_load_ids, earlier.id) == 0) earlier_ids.push_back(earlier.id);
-      if (has_conflict(earlier.definition, plan.definition))
-        throw SqlException(sqlstate::kFeatureNotSupported,
-                           "an earlier large COPY of its transaction uses its table");
-    }
-    load.token = context_.resources.database.hold_lease(load.id);
-    co_await steps.begin_load(load, std::move(earlier_ids));
+  if (can_extend_load(plan.definition)) {
+    // If this COPY fails, only a ROLLBACK TO that undoes the previous one too can resume the block.
+    std::string& step = state_.executed.back().step;
+    const uint64_t row_count = std::get<sql::PublishLoad>(decode<sql::Step>(step)).row_count;
+    step = encode(sql::Step(sql::PublishLoad{.row_count = row_count}));
+    state_.loads.back().statement_index = state_.executed.size();
+  } else {
+    co_await begin_load(steps, copy, plan);
   }
+  HeldLoad& load = state_.loads.back();
   const uint64_t earlier_row_count = load.row_count;
   input->start_reading(std::get<sql::CopyDetails>(parsed.details).options, std::move(plan.columns),
                        copy.time_zone);
   co_await steps.load_rows(load, input, state_.block_time_us.value_or(get_wall_time_us()));
-
-  if (extended_load != nullptr) {
-    state_.loads.pop_back();
-    state_.executed.pop_back();
-  }
-  state_.loads.push_back(load);
   state_.is_admitted = true;
   co_await advance_snapshot(steps.get_commit_index());
   co_return sql::PublishLoad{load.id, load.step_count, load.row_count - earlier_row_count};
@@ -111,34 +172,50 @@ Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const 
   if (copy.is_read_only.value || state_.is_read_only)
     throw SqlException(sqlstate::kReadOnlySqlTransaction, "cannot execute COPY in a read-only transaction");
   co_await context_.pipeline.wait_until_empty();
-  const size_t max_bytes = get_memory_shares().max_command_bytes;
-  const bool fits_command = state_.bytes + input->get_size() + kCommandSlackBytes <= max_bytes;
-  // Only the size may decide which fingerprint a request has.
-  const bool must_be_command = parsed.request_id && input->get_size() <= max_bytes;
-  std::optional<sql::PublishLoad> publication;
+  const bool fits_command =
+      state_.bytes + input->get_size() + kCommandSlackBytes <= get_memory_shares().max_command_bytes;
+  std::optional<sql::Step> step;
+  bool is_extension = false;
+  bool is_retry = false;
   try {
-    sql::LoadPlan plan;
-    if (!must_be_command) plan = co_await plan_load(copy);
-    if (!plan.obstacle.empty() && find_extensible_load(plan.definition) == nullptr)
+    sql::LoadPlan plan = co_await plan_load(copy);
+    const bool can_extend = can_extend_load(plan.definition);
+    if (plan.obstacle.empty()) plan.obstacle = find_own_obstacle(plan);
+    if (!plan.obstacle.empty() && !can_extend)
       throw SqlException(sqlstate::kFeatureNotSupported, plan.obstacle);
     // A later statement of the block may add the parents.
     const bool prefers_command = plan.has_deferred_key && state_.status != TransactionStatus::kIdle;
-    if (!must_be_command && !(fits_command && prefers_command))
-      publication = co_await run_load(copy, parsed, input, std::move(plan), std::move(interrupt));
+    if (!fits_command || !prefers_command) {
+      is_extension = can_extend;
+      step = co_await run_load(copy, parsed, input, std::move(plan), std::move(interrupt));
+    }
   } catch (const SqlException& exception) {
+    release_unpublished_load();
     const Error& error = exception.get_error();
-    if (error.sqlstate == sqlstate::kFeatureNotSupported) {
-      if (!fits_command) throw SqlException(make_obstacle_error(error.message));
-    } else if (parsed.request_id &&
-               (error.sqlstate == sqlstate::kRequestIdReused || sql::is_final_error(error))) {
-      publication = {.failure = error};  // The master records it, or returns the first attempt's result.
-    } else {
+    const bool has_obstacle = error.sqlstate == sqlstate::kFeatureNotSupported;
+    if (has_obstacle && (is_extension || !fits_command))
+      throw SqlException(make_obstacle_error(error.message));
+    if (is_extension) throw;  // The rows of the previous COPY are gone, so the block must fail.
+    if (parsed.request_id && error.sqlstate == sqlstate::kRequestIdReused) {
+      is_retry = true;
+    } else if (parsed.request_id && sql::is_final_error(error)) {
+      step = sql::PublishLoad{.failure = error};  // The master records it.
+    } else if (!has_obstacle) {
       throw;
     }
   }
-  if (publication) {
+  if (is_retry && !fits_command) {
+    auto compute_fingerprint = [input, details = std::get<sql::CopyDetails>(parsed.details)] {
+      return input->get_size() <= limits::kMaxCommandBytes
+                 ? std::optional(input->compute_command_fingerprint(details))
+                 : std::nullopt;
+    };
+    const std::optional<sql::Fingerprint> fingerprint = co_await context_.client.await_reader(std::move(compute_fingerprint));
+    step = sql::RepeatCopy{fingerprint};
+  }
+  if (step) {
     copy.copy_data = input->get_digest();
-    co_return sql::make_step_statement(*publication, std::move(copy));
+    co_return sql::make_step_statement(*step, std::move(copy));
   }
   context_.memory.reserve_bytes(input->get_size());
   auto take_data = [input] { return input->take_data(); };

@@ -178,7 +178,7 @@ Task<LocalRunResult> Transaction::run_after_trial(LocalRun run, LockingStatement
     bool has_failed = true;
     const absl::Cleanup end_acquisition = [&] { locks.release_statement_locks(has_failed); };
     missing->timeout_ms = locking.timeout.count();
-    missing->holds_load = !state_.loads.empty();
+    missing->holds_load = !state_.loads.empty() || !state_.changes.empty();
     locks.start_acquisition(std::move(*missing), request.interrupt);
     const Index read_index = co_await context_.client.wait_for_snapshot(request);
     const SessionLocks::Acquisition acquisition = co_await locks.finish_acquisition();
@@ -387,7 +387,7 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
     const bool is_optional = !missing || missing->wait == sql::LockWait::kImplicit;
     if (missing) {
       missing->timeout_ms = locking.timeout.count();
-      missing->holds_load = !state_.loads.empty();
+      missing->holds_load = !state_.loads.empty() || !state_.changes.empty();
       locks.start_acquisition(std::move(*missing), request.interrupt);
       // A queue of first statements holds no snapshots. But with a new one in each round, a statement could
       // meet new rows for ever.

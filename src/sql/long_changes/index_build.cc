@@ -29,8 +29,13 @@ struct IndexSpecification {
   bool is_unique = false;
   std::string body;
   std::vector<std::string> columns;  // Those that `body` names.
-  std::string identities;            // From describe_tracked_columns.
+  std::string identities;            // From describe_identities.
 };
+
+std::string describe_identities(TransactionContext& context, const std::string& table,
+                                std::span<const std::string> columns, std::string_view body) {
+  return describe_tracked_columns(context, table, columns) + describe_named_enums(context.schema, body);
+}
 
 // SteppedChange::state.
 struct BuildState {
@@ -278,7 +283,7 @@ class EntryInserter {
 class IndexBuildHandler final : public ChangeHandler {
   void begin_change(TransactionContext& context, SteppedChange& change) const override {
     const auto [is_unique, body, columns, identities] = decode<IndexSpecification>(change.request.definition);
-    check_same_description(describe_tracked_columns(context, change.request.table, columns), identities);
+    check_same_description(describe_identities(context, change.request.table, columns, body), identities);
     for (const std::string& name : {get_built_index_name(change), get_tombstones_name(change)}) {
       context.connection.run_query(fmt::format("CREATE {}INDEX {} ON {} {}", is_unique ? "UNIQUE " : "",
                                                quote_identifier(name), quote_identifier(change.request.table),
@@ -376,7 +381,9 @@ class IndexBuildHandler final : public ChangeHandler {
                                  column->generated_sql, column->missing_sql);
       columns.erase(column);
     }
-    return description;
+    const std::string labels =
+        describe_named_enums(context.schema, decode<IndexSpecification>(change.request.definition).body);
+    return labels.empty() ? description : description + hash_description(labels);
   }
 };
 
@@ -393,7 +400,7 @@ ChangeRequest make_index_request(TransactionContext& context, const std::string&
   for (const Row& column : run_pragma(context.connection, "table_xinfo", table)) {
     if (has_name(body, get_text(column[1]))) specification.columns.push_back(get_text(column[1]));
   }
-  specification.identities = describe_tracked_columns(context, table, specification.columns);
+  specification.identities = describe_identities(context, table, specification.columns, body);
   return {ChangeKind::kIndex, table, name, encode(specification)};
 }
 

@@ -53,11 +53,22 @@ void LoadLocks::check_change(const std::string& table, TableLockMode mode) {
   }
 }
 
+void LoadLocks::check_rebuild(const std::string& table) {
+  const TableLock fork{to_lower(table), TableLockMode::kFork};
+  for (const auto& [id, definition] : list_loads()) {
+    if (std::ranges::count(definition.locks, fork) != 0) report_schema_conflict(id, fork.table);
+  }
+}
+
+void LoadLocks::report_schema_conflict(LoadId id, const std::string& table) {
+  if (is_enforced_) throw_conflict(table);
+  if (std::ranges::count(violated_ids_, id) == 0) violated_ids_.push_back(id);
+}
+
 std::vector<LoadId> LoadLocks::list_published_ids() const {
   std::vector<LoadId> ids;
   for (const Statement& statement : statements_) {
-    if (!statement.step.empty() && !is_intermediate_step(statement))
-      ids.push_back(std::get<PublishLoad>(decode<Step>(statement.step)).id);
+    if (const LoadId id = find_published_id(statement); id != 0) ids.push_back(id);
   }
   return ids;
 }

@@ -11,7 +11,7 @@ inline constexpr const char* kLoadTable = "quorate_internal_loads";
 bool has_internal_table(Connection& connection, const char* name);
 
 // Stops the writes that the loads' locks exclude, by throwing NondeterministicError: 55P03, upon which the
-// master runs the command again later, or 40001 if its wait could be a deadlock. Not thread-safe.
+// master runs the command again once a load has ended, or 40001 if its wait could be a deadlock. Not thread-safe.
 class LoadLocks {
  public:
   struct Load {
@@ -34,6 +34,7 @@ class LoadLocks {
     statements_ = {};
     step_load_id_ = 0;
     earlier_published_ids_.clear();
+    violated_ids_.clear();
   }
   // `statements` must outlast the transaction.
   void set_statements(std::span<const Statement> statements) { statements_ = statements; }
@@ -43,6 +44,14 @@ class LoadLocks {
 
   // `mode` is the weakest that excludes the change.
   void check_change(const std::string& table, TableLockMode mode);
+  // Call before a b-tree of `table` is created or filled. It may get the name, the definition and the root
+  // page of one whose pages a fork shares.
+  void check_rebuild(const std::string& table);
+  // For a schema change that the lock of load `id` on `table` excludes. It throws only if `is_enforced`.
+  void report_schema_conflict(LoadId id, const std::string& table);
+  // Of a block on its client's node: the loads whose locks would stop one of its schema changes at its commit,
+  // even if ROLLBACK TO has undone that.
+  const std::vector<LoadId>& get_violated_ids() const { return violated_ids_; }
   // For a change that `table` of some load excludes.
   [[noreturn]] void throw_conflict(const std::string& table, bool holds_load = false) const;
   // The loads that any statement of the transaction publishes.
@@ -57,6 +66,7 @@ class LoadLocks {
   std::span<const Statement> statements_;
   LoadId step_load_id_ = 0;
   std::vector<LoadId> earlier_published_ids_;
+  std::vector<LoadId> violated_ids_;
 };
 
 }  // namespace quorate::sql

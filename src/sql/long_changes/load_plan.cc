@@ -5,6 +5,7 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/long_changes/load_store.h"
+#include "sql/long_changes/row_tracker.h"
 #include "sql/writes/constraint_timing.h"
 
 namespace quorate::sql {
@@ -21,6 +22,18 @@ bool is_primary_key(SchemaCache& schema, const std::string& table, const std::ve
          });
 }
 
+// Adds the views that the definition or the triggers of `table` may read, directly or through other views.
+// SQLite does not report a view of which a statement reads no column.
+void add_named_views(SchemaCache& schema, const std::string& table, std::set<std::string>& views) {
+  for (const SchemaObject& object : schema.list_table_objects(table)) {
+    if (object.type != "trigger" && object.type != "view") continue;
+    for (const CatalogEntry& view : schema.list_catalog_entries(0, ObjectKind::kView)) {
+      if (has_name(object.sql, view.name) && views.insert(view.name).second)
+        add_named_views(schema, view.name, views);
+    }
+  }
+}
+
 std::vector<TableLock> list_locks(SchemaCache& schema, const std::string& target,
                                   const PreparedStatement& insert) {
   std::map<std::string, TableLockMode> modes;
@@ -30,8 +43,10 @@ std::vector<TableLock> list_locks(SchemaCache& schema, const std::string& target
   };
   const TableTraits& target_traits = schema.get_traits(target);
   for (const std::string& table : insert.queried_tables) add_lock(table, kContents);
+  std::set<std::string> views;
   for (const std::string& table : insert.written_tables) {
     add_lock(table, kFork);
+    add_named_views(schema, table, views);
     for (const ForeignKey& key : schema.get_traits(table).foreign_keys)
       add_lock(key.parent, is_primary_key(schema, key.parent, key.parent_columns) ? kPrimaryKeys : kRows);
     // The load may then remove the parent of a new row.
@@ -39,6 +54,7 @@ std::vector<TableLock> list_locks(SchemaCache& schema, const std::string& target
       for (const std::string& child : schema.list_referring_tables(table)) add_lock(child, kContents);
     }
   }
+  for (const std::string& view : views) add_lock(view, kContents);
   std::vector<TableLock> locks;
   for (const auto& [table, mode] : modes) {
     if (schema.find_table(table) != nullptr) locks.push_back({table, mode});
@@ -51,6 +67,19 @@ bool calls_job_or_sequence_function(const SchemaObject& object) {
   return has_token(object.sql, [](const Token& token, const Token& next) {
     return token.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job", "setval"}) && next.is("(");
   });
+}
+
+// The steps draw from the committed counter, which no fork covers, and the commit would delete that again.
+bool lacks_autoincrement_counter(TransactionContext& context, const std::string& table) {
+  int is_autoincrement = 0;
+  for (const TableColumn& column : context.schema.find_table(table)->columns) {
+    if (!column.is_key) continue;
+    sqlite3_table_column_metadata(context.connection.get_handle(), "main", table.c_str(), column.name.c_str(),
+                                  nullptr, nullptr, nullptr, nullptr, &is_autoincrement);
+  }
+  return is_autoincrement != 0 &&
+         context.connection.run_query("SELECT 1 FROM sqlite_sequence WHERE name = ?1 COLLATE NOCASE", {table})
+             .empty();
 }
 
 // Sets `definition.starts_empty`.
@@ -78,6 +107,8 @@ std::string find_obstacle(TransactionContext& context, LoadDefinition& definitio
         !context.connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(table)))
              .empty())
       return fmt::format("its transaction has already written the table \"{}\"", table);
+    if (lacks_autoincrement_counter(context, table))
+      return fmt::format("its transaction may have restarted the AUTOINCREMENT key of \"{}\"", table);
     definition.starts_empty = true;
   }
   return "";
@@ -136,13 +167,20 @@ void add_definitions(Hasher& hasher, SchemaCache& schema, const TableLock& lock)
   }
 }
 
-// Also covers the root pages, which a rebuild changes, and the positions of the sequences. Only the
-// transaction that publishes `id` may restart those, since the load has drawn from its states.
+// Also covers the table's OID, the root pages, the enums that its triggers and checks use, and the positions of
+// the sequences. Only the transaction that publishes `id` may restart those, since the load has drawn from its
+// states.
 Digest hash_table_storage(TransactionContext& context, LoadId id, const TableLock& lock) {
   Hasher hasher;
   add_definitions(hasher, context.schema, lock);
   for (const auto& [name, root] : list_trees(context, lock.table)) hasher.add_values(root);
-  if (std::ranges::count(context.rows.get_load_locks().list_published_ids(), id) == 0) {
+  hasher.add_values(context.schema.find_table_oid(lock.table));
+  for (const SchemaObject& object : context.schema.list_table_objects(lock.table)) {
+    if (lock.mode == kFork || object.type == "view")
+      hasher.add_values(describe_named_enums(context.schema, object.sql));
+  }
+  const LoadLocks& locks = context.rows.get_load_locks();
+  if (locks.is_enforced() && std::ranges::count(locks.list_published_ids(), id) == 0) {
     for (const std::string& counter : list_drawn_counters(context.schema, lock))
       hasher.add_values(context.schema.get_sequence_state(counter).counter);
   }
@@ -162,6 +200,7 @@ LoadPlan plan_load(TransactionContext& context, const std::string& table, const 
   });
   for (const LoadLocks::Load& load : context.rows.get_load_locks().list_loads())
     plan.unpublished_load_ids.push_back(load.id);
+  plan.violated_load_ids = context.rows.get_load_locks().get_violated_ids();
   return plan;
 }
 
@@ -171,8 +210,7 @@ Digest hash_locked_definitions(TransactionContext& context, std::span<const Tabl
   return hasher.take_digest();
 }
 
-void guard_locked_definitions(TransactionContext& context, std::string_view verb,
-                              absl::FunctionRef<void()> change_schema) {
+void guard_locked_definitions(TransactionContext& context, absl::FunctionRef<void()> change_schema) {
   LoadLocks& locks = context.rows.get_load_locks();
   struct LockDigest {
     LoadId id = 0;
@@ -180,18 +218,14 @@ void guard_locked_definitions(TransactionContext& context, std::string_view verb
     Digest digest{};
   };
   std::vector<LockDigest> digests;
-  if (locks.is_enforced()) {
-    for (const LoadLocks::Load& load : locks.list_loads()) {
-      for (const TableLock& lock : load.definition.locks)
-        digests.push_back({load.id, lock, hash_table_storage(context, load.id, lock)});
-    }
+  for (const LoadLocks::Load& load : locks.list_loads()) {
+    for (const TableLock& lock : load.definition.locks)
+      digests.push_back({load.id, lock, hash_table_storage(context, load.id, lock)});
   }
-  // It writes the pages of indexes, and changes neither a row nor a definition.
-  if (!digests.empty() && verb.starts_with("REINDEX")) locks.throw_conflict(digests.front().lock.table);
   change_schema();
   if (!digests.empty()) context.schema.clear();
   for (const auto& [id, lock, digest] : digests) {
-    if (hash_table_storage(context, id, lock) != digest) locks.throw_conflict(lock.table);
+    if (hash_table_storage(context, id, lock) != digest) locks.report_schema_conflict(id, lock.table);
   }
 }
 

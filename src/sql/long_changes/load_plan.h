@@ -11,9 +11,9 @@ LoadPlan plan_load(TransactionContext& context, const std::string& table, const 
 // See LoadDefinition::schema_digest.
 Digest hash_locked_definitions(TransactionContext& context, std::span<const TableLock> locks);
 
-// Runs `change_schema`, a statement with that `verb`. Throws as LoadLocks does if it has changed a table that
-// a load has locked. The caller must then roll the transaction back.
-void guard_locked_definitions(TransactionContext& context, std::string_view verb,
-                              absl::FunctionRef<void()> change_schema);
+// Runs `change_schema`, and calls LoadLocks::report_schema_conflict if that has changed or replaced a table
+// that a load has locked. After an exception, the caller must roll the transaction back. Each statement of a
+// DO needs a call of its own, since the next may restore the name and the definition.
+void guard_locked_definitions(TransactionContext& context, absl::FunctionRef<void()> change_schema);
 
 }  // namespace quorate::sql

@@ -108,6 +108,20 @@ std::string describe_tracked_columns(TransactionContext& context, const std::str
   return description;
 }
 
+std::string describe_named_enums(SchemaCache& schema, std::string_view text) {
+  std::string description;
+  for (const CatalogEntry& entry : schema.get_store().list_enums()) {
+    const auto type = static_cast<Type>(entry.oid);
+    if (text.find(format_enum_name(type)) == std::string_view::npos &&
+        text.find(format_enum_name(get_array_type(type))) == std::string_view::npos)
+      continue;
+    description += fmt::format(" {}:", entry.oid);
+    for (const auto& [label, position] : schema.find_enum(type)->positions)
+      description += fmt::format("{}={},", quote_literal(label), position);
+  }
+  return description;
+}
+
 bool needs_session(std::string_view translation) {
   return has_token(translation, [](const Token& token, const Token& next) {
     if (!token.is_identifier() || !next.is("(")) return false;
@@ -115,7 +129,7 @@ bool needs_session(std::string_view translation) {
     std::string_view bare_name = name;
     consume_prefix(bare_name, "quorate_");
     return Token{.text = bare_name}.is_any(
-               {"nextval", "currval", "lastval", "current_user", "current_setting"}) ||
+               {"nextval", "currval", "lastval", "current_user", "current_database", "current_setting"}) ||
            bare_name.starts_with("pg_") || get_function_volatility(name) == Volatility::kEffect;
   });
 }

@@ -50,6 +50,10 @@ std::string describe_tracked_columns(TransactionContext& context, const std::str
 // Whether `translation` needs the session of its statement, or has an effect that outlasts a failed change.
 bool needs_session(std::string_view translation);
 
+// The labels of the enums that the translated `text` names, in their order. The steps see the committed
+// ones, and would sort a label that only the statement's transaction has last.
+std::string describe_named_enums(SchemaCache& schema, std::string_view text);
+
 // For ChangeHandler::describe_dependencies. It names no column, so undo_table_changes for one column spares
 // it.
 std::string hash_description(std::string_view description);

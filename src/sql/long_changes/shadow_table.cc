@@ -25,18 +25,10 @@ struct Definition {
   std::string labels;      // From describe_enum_labels.
 };
 
-// A conversion to an enum looks its labels up as it runs.
 std::string describe_enum_labels(SchemaCache& schema, const ShadowTable& shadow) {
-  std::string description;
-  for (const StoredColumn& column : parse_stored_table(shadow.table_sql).columns) {
-    const Type type = parse_declared_type(column.type_sql).type;
-    const EnumType* labels =
-        is_enum_type(type) || is_enum_array_type(type) ? schema.find_enum(type) : nullptr;
-    if (labels == nullptr) continue;
-    for (const auto& [label, position] : labels->positions) description += quote_literal(label) + ",";
-    description += ";";
-  }
-  return description;
+  std::string text = shadow.table_sql + shadow.copy.format_insert("target", "source");
+  for (const ShadowTable::Index& index : shadow.indexes) text += index.body;
+  return describe_named_enums(schema, text);
 }
 
 std::string make_shadow_name(int64_t change_id) {

@@ -49,6 +49,8 @@ class StepRunner {
       : context_(context), plan_(plan), statement_(statement) {}
 
   StatementResult operator()(const PlanLoad&) {
+    check_request_id_is_new();
+    check_privileges_of_copy();
     const CompiledStatement& insert = plan_.compile(context_);
     return make_result(plan_load(context_, insert.get_prepared().written_tables.at(0), insert));
   }
@@ -56,17 +58,14 @@ class StepRunner {
   StatementResult operator()(const BeginLoad& step) {
     context_.check_may_write("COPY FROM", Role::kReadWrite);
     if (locks_.find_load(step.id) != nullptr) return make_result(LoadProgress());
-    if (const std::optional<Operand>& id = plan_.get_parsed().request_id;
-        id && context_.records.read_record(
-                  make_statement_request_key(context_.user, id->get_value(statement_.parameters))))
-      throw make_request_reused_error();
+    check_request_id_is_new();
     const LoadDefinition& definition = step.definition;
     if (hash_locked_definitions(context_, definition.locks) != definition.schema_digest) {
       throw SqlException(sqlstate::kFeatureNotSupported,
                          "its transaction, or a concurrent one, has created or altered a table, an enum or a "
                          "sequence that it uses");
     }
-    check_accesses(context_, plan_.compile(context_).get_translation().accesses);
+    check_privileges_of_copy();
     check_other_loads(step);
 
     LoadState state{.earlier_ids = step.earlier_ids};
@@ -105,20 +104,28 @@ class StepRunner {
   }
 
   StatementResult operator()(const CheckLoadKeys& step) {
-    return run_in_forks(step.id, step.step_number, [&](const std::string& table, LoadState& state) {
-      if (state.progress.has_unchecked_keys) check_next_keys(table, state);
-    });
+    std::vector<Row> orphan_keys;
+    StatementResult result =
+        run_in_forks(step.id, step.step_number, [&](const std::string& table, LoadState& state) {
+          if (state.progress.has_unchecked_keys) orphan_keys = list_next_orphans(table, state);
+        });
+    if (!orphan_keys.empty()) check_rows_are_old(get_definition(step.id), orphan_keys);
+    return result;
   }
 
   StatementResult operator()(const PublishLoad& step) {
     context_.check_may_write("COPY FROM", Role::kReadWrite);
     if (step.failure) throw SqlException(*step.failure);
-    locks_.get_earlier_published_ids().push_back(step.id);
+    const StatementResult result{.tag = format_command_tag("COPY", step.row_count)};
+    if (step.id != 0) locks_.get_earlier_published_ids().push_back(step.id);
+    check_privileges_of_copy();
+    if (step.id == 0) return result;
     const LoadDefinition definition = get_definition(step.id);
     LoadStore store(context_, step.id);
     const LoadState state = store.read_state();
     Connection& connection = context_.connection;
     if (state.step_count != step.step_count || state.progress.has_unchecked_keys ||
+        std::ranges::count(locks_.get_violated_ids(), step.id) != 0 ||
         (definition.starts_empty &&
          !connection.run_query(fmt::format("SELECT 1 FROM {} LIMIT 1", quote_identifier(definition.table)))
               .empty()))
@@ -142,8 +149,11 @@ class StepRunner {
       if (definition.starts_empty && equals_ignoring_case(table, definition.table))
         write = BlockWrite::kReloaded;
     }
-    return {.tag = format_command_tag("COPY", step.row_count)};
+    return result;
   }
+
+  // The record that the client's node has seen is not in this snapshot.
+  StatementResult operator()(const RepeatCopy&) { throw make_request_reused_error(); }
 
   StatementResult operator()(const RenewChange& step) {
     if (locks_.find_load(step.lease_id) == nullptr) {
@@ -188,6 +198,31 @@ class StepRunner {
   }
 
  private:
+  void check_request_id_is_new() {
+    if (const std::optional<Operand>& id = plan_.get_parsed().request_id;
+        id && context_.records.read_record(
+                  make_statement_request_key(context_.user, id->get_value(statement_.parameters))))
+      throw make_request_reused_error();
+  }
+
+  void check_privileges_of_copy() {
+    check_accesses(context_, plan_.compile(context_).get_translation().accesses);
+  }
+
+  // A load that starts empty must not see the committed rows that refer to the old table. Its block has removed
+  // them, but each new parent would count as the repair of a violation, and so hide a real one.
+  std::vector<storage::ForkedTree> list_hidden_children(const LoadDefinition& definition) {
+    std::vector<storage::ForkedTree> trees;
+    if (!definition.starts_empty) return trees;
+    for (const std::string& child : context_.schema.list_referring_tables(definition.table)) {
+      // The block has not written a locked table, so none of its rows refers to the emptied one.
+      if (std::ranges::count(definition.locks, to_lower(child), &TableLock::table) != 0) continue;
+      for (const auto& [name, root] : list_trees(context_, child))
+        trees.push_back({.root = root, .starts_empty = true});
+    }
+    return trees;
+  }
+
   const LoadDefinition& get_definition(LoadId id) {
     if (const LoadLocks::Load* load = locks_.find_load(id)) return load->definition;
     throw SqlException(
@@ -226,6 +261,7 @@ class StepRunner {
       std::ranges::copy(LoadStore(context_, earlier_id).read_state().trees,
                         std::back_inserter(earlier_trees));
     }
+    std::ranges::copy(list_hidden_children(get_definition(id)), std::back_inserter(earlier_trees));
 
     Connection& connection = context_.connection;
     storage::PageTransaction& pages = connection.get_pages();
@@ -258,7 +294,8 @@ class StepRunner {
     return make_result(state.progress);
   }
 
-  void check_next_keys(const std::string& table, LoadState& state) {
+  // Returns the keys of the rows that lack a parent.
+  std::vector<Row> list_next_orphans(const std::string& table, LoadState& state) {
     Connection& connection = context_.connection;
     const std::string key = format_row_key(context_, table);
     Row bounds = std::exchange(state.checked_key, {});
@@ -275,9 +312,23 @@ class StepRunner {
           fmt::format(" AND ({}) <= {}", key, format_parameters(bounds.size() + 1, state.checked_key.size()));
       bounds.insert(bounds.end(), state.checked_key.begin(), state.checked_key.end());
     }
-    const auto is_checked = [](const ForeignKey&) { return true; };
-    if (connection.run_query(format_orphan_query(context_.schema, table, is_checked, range), bounds).empty())
-      return;
+    std::vector<std::string> conditions;
+    for (const ForeignKey& foreign_key : context_.schema.get_traits(table).foreign_keys)
+      conditions.push_back(format_orphan_condition(context_.schema, table, foreign_key));
+    return connection.run_query(fmt::format("SELECT {} FROM {} child WHERE {} AND ({})", key,
+                                            quote_identifier(table), range, fmt::join(conditions, " OR ")),
+                                bounds);
+  }
+
+  // Call outside the forks. A key that is NOT VALID exempts the rows that the table had before the load, which
+  // has no trigger that could change them.
+  void check_rows_are_old(const LoadDefinition& definition, std::span<const Row> orphan_keys) {
+    const std::string& table = definition.table;
+    const std::string query =
+        fmt::format("SELECT 1 FROM {} WHERE ({}) = {}", quote_identifier(table),
+                    format_row_key(context_, table), format_parameters(1, orphan_keys.front().size()));
+    const auto is_old = [&](const Row& key) { return !context_.connection.run_query(query, key).empty(); };
+    if (!definition.starts_empty && std::ranges::all_of(orphan_keys, is_old)) return;
     throw SqlException(
         Error{.sqlstate = sqlstate::kForeignKeyViolation,
               .message = fmt::format("COPY {}: a row violates a foreign key constraint", table),
@@ -297,6 +348,17 @@ StatementResult run_step(TransactionContext& context, StatementPlan& plan, const
   StatementResult result = std::visit(StepRunner(context, plan, statement), decode<Step>(statement.step));
   result.step_duration.value = Clock::now() - started_at;
   return result;
+}
+
+void check_repeated_step(TransactionContext& context, const Statement& statement) {
+  const Step step = decode<Step>(statement.step);
+  const auto* publication = std::get_if<PublishLoad>(&step);
+  if (publication == nullptr || publication->failure) return;
+  // A command that is sent again finds its load published.
+  if (publication->id != 0 && context.rows.get_load_locks().find_load(publication->id) == nullptr) return;
+  throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                           .message = "the request ID of a large COPY has committed during its load",
+                           .hint = "Retry the transaction."});
 }
 
 }  // namespace quorate::sql

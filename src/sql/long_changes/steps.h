@@ -48,11 +48,13 @@ struct LoadPlan {
   std::string obstacle;           // Why the COPY cannot run in steps, if it cannot.
   bool has_deferred_key = false;  // The steps check it early.
   std::vector<LoadId> unpublished_load_ids;
+  std::vector<LoadId> violated_load_ids;  // See LoadLocks::get_violated_ids.
 };
 
 // These have the text of the COPY.
 
-// A read on the client's node, in its block. Its result is a LoadPlan.
+// A read on the client's node, in its block. Its result is a LoadPlan. It checks the user's privileges, and
+// gives 22023 if the block sees a record of the request ID.
 struct PlanLoad {};
 // Takes the locks, and waits for those of other loads. Its result, like that of the next two, is a
 // LoadProgress.
@@ -76,10 +78,19 @@ struct CheckLoadKeys {
 };
 // Stands for the COPY in its transaction. Statement::copy_data is a digest of the data, for a request ID.
 struct PublishLoad {
+  // 0 for a failure, and for a COPY whose load the next statement has extended. That one publishes the rows of
+  // both, and this one only has its tag and its request ID.
   LoadId id = 0;
   uint64_t step_count = 0;
   uint64_t row_count = 0;
   std::optional<Error> failure;  // The statement fails with it, which a request ID may then record.
+};
+
+// Stands for a COPY whose request ID has a record, and which is too large for a command. It has
+// Statement::copy_data like PublishLoad.
+struct RepeatCopy {
+  // The Fingerprint that the COPY has as one command, unless it is too large for that on any node.
+  std::optional<std::array<uint8_t, 6>> command_fingerprint;
 };
 
 // The rest have no text.
@@ -127,7 +138,7 @@ struct ListPendingChanges {};
 
 using Step =
     std::variant<PlanLoad, BeginLoad, LoadRows, CheckLoadKeys, PublishLoad, RenewChange, AbortChange,
-                 FreeGarbage, ListPendingChanges, BeginChange, TakeOverChange, AdvanceChange, FailChange>;
+                 FreeGarbage, ListPendingChanges, BeginChange, TakeOverChange, AdvanceChange, FailChange, RepeatCopy>;
 
 struct LoadProgress {
   uint64_t row_count = 0;  // Of all steps.
@@ -161,9 +172,17 @@ Result decode_step_result(const StatementResult& result) {
   return decode<Result>(std::get<Blob>(result.values.at(0)).bytes);
 }
 
-// Whether it is any step but PublishLoad. Such a step is short by design, and has no request ID of its own.
+// Whether it is a step that stands for no COPY. Such a step is short by design, and has no request ID of its own.
 inline bool is_intermediate_step(const Statement& statement) {
   return !statement.step.empty() && statement.copy_data.empty();
+}
+
+// The load that `statement` publishes, or 0.
+inline LoadId find_published_id(const Statement& statement) {
+  if (statement.step.empty() || is_intermediate_step(statement)) return 0;
+  const Step step = decode<Step>(statement.step);
+  const auto* publication = std::get_if<PublishLoad>(&step);
+  return publication != nullptr ? publication->id : 0;
 }
 
 }  // namespace quorate::sql

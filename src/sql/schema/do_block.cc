@@ -3,6 +3,7 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/source_text.h"
 #include "sql/long_changes/change_claims.h"
+#include "sql/long_changes/load_plan.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/schema_change.h"
 
@@ -163,7 +164,7 @@ class BlockRunner {
       clear_schema_caches();
     if (parsed.kind == StatementKind::kWrite || parsed.kind == StatementKind::kRead)
       return void(plan.compile(context_).run({}, nullptr));
-    change_schema(context_, plan, {});
+    guard_locked_definitions(context_, [&] { change_schema(context_, plan, {}); });
     clear_schema_caches();
   }
 

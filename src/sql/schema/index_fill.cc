@@ -95,7 +95,7 @@ std::string replace_added_columns(TransactionContext& context, const std::string
 }
 
 // Returns nullopt if no build in steps gives the entries of `index`.
-std::optional<ChangeRequest> make_request(TransactionContext& context, const std::string& index) {
+std::optional<ChangeRequest> make_request(TransactionContext& context, const std::string& index, bool is_rebuild) {
   Connection& connection = context.connection;
   const Row row =
       connection
@@ -108,14 +108,17 @@ std::optional<ChangeRequest> make_request(TransactionContext& context, const std
     return make_index_request(context, table, index, sql.starts_with("CREATE UNIQUE"),
                               replace_added_columns(context, table, index, get_index_body(sql)));
   }
-  const std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
+  std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
   // The index of a constraint has the fields of a descending primary key in ascending order.
   if (!key || std::ranges::any_of(describe_fields(connection, table),
                                   [](const Row& field) { return field[1] != Value(int64_t{0}); }))
     return std::nullopt;
+  // A hidden unique index checks each row at once. The existing index checks such a key later, and suffices.
+  const bool is_unique = !is_rebuild || !key->is_deferrable;
+  key->has_equal_nulls &= is_unique;
   return make_index_request(
       context, table, split_stored_name(context.schema, table).get_sibling_name(key->name),
-      /*is_unique=*/true,
+      is_unique,
       replace_added_columns(context, table, index, format_constraint_body(connection, index, *key)));
 }
 
@@ -207,19 +210,15 @@ std::vector<std::string> list_reindexed_indexes(TransactionContext& context, Tok
       {name});
 }
 
-}  // namespace
-
-void run_without_index_fill(Connection& connection, absl::FunctionRef<void()> action) {
-  sqlite3_skip_index_fill(connection.get_handle(), 1);
-  const absl::Cleanup restore = [&] { sqlite3_skip_index_fill(connection.get_handle(), 0); };
-  action();
-}
-
-bool fill_index(TransactionContext& context, const std::string& name) {
+// See fill_index.
+bool build_entries(TransactionContext& context, const std::string& name, bool is_rebuild) {
   Connection& connection = context.connection;
+  for (const Row& table :
+       connection.run_query("SELECT tbl_name FROM sqlite_schema WHERE type = 'index' AND name = ?1", {name}))
+    context.rows.get_load_locks().check_rebuild(get_text(table[0]));
   if (connection.find_root_page(kOfferedIndex) != 0 && try_exchange_entries(context, name, kOfferedIndex))
     return true;
-  const std::optional<ChangeRequest> request = make_request(context, name);
+  const std::optional<ChangeRequest> request = make_request(context, name, is_rebuild);
   if (const std::optional<SteppedChange> change = request ? claim_change(context, *request) : std::nullopt) {
     const bool has_entries = try_exchange_entries(context, name, get_built_index_name(*change));
     get_index_build_handler().undo_change(context, *change);
@@ -229,12 +228,24 @@ bool fill_index(TransactionContext& context, const std::string& name) {
   return false;
 }
 
+}  // namespace
+
+void run_without_index_fill(Connection& connection, absl::FunctionRef<void()> action) {
+  sqlite3_skip_index_fill(connection.get_handle(), 1);
+  const absl::Cleanup restore = [&] { sqlite3_skip_index_fill(connection.get_handle(), 0); };
+  action();
+}
+
+bool fill_index(TransactionContext& context, const std::string& name) {
+  return build_entries(context, name, /*is_rebuild=*/false);
+}
+
 void run_reindex(TransactionContext& context, TokenCursor& cursor) {
   cursor.expect_token("REINDEX");
   if (cursor.peek_token().is("(")) cursor.skip_parentheses();
   const std::vector<std::string> names = list_reindexed_indexes(context, cursor);
   cursor.expect_end();
-  for (const std::string& name : names) fill_index(context, name);
+  for (const std::string& name : names) build_entries(context, name, /*is_rebuild=*/true);
 }
 
 }  // namespace quorate::sql

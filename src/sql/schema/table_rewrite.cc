@@ -35,6 +35,7 @@ std::string make_source_name(Connection& connection) {
 void replace_table(TransactionContext& context, const StoredTable& table, const std::string& source_name) {
   Connection& connection = context.connection;
   const std::string name = load_table_object(context, table.name).name;
+  context.rows.get_load_locks().check_rebuild(name);
   std::vector<SchemaObject> attachments = context.schema.list_table_objects(name);
   std::erase_if(attachments,
                 [](const SchemaObject& object) { return object.type == "table" || object.sql.empty(); });
