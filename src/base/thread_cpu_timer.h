@@ -26,13 +26,13 @@ class ThreadCpuTimer {
     return now - started_at_ > limit && read_cpu_time() - start_cpu_time_ > limit;
   }
 
- private:
   static Duration read_cpu_time() {
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
   }
 
+ private:
   TimePoint started_at_;
   Duration start_cpu_time_{};
 };

@@ -71,6 +71,8 @@ class WorkerPool {
   static void report_progress();
   // Ends that turn, before a wait that is not for the disk.
   static void release_cpu();
+  // How long the calling thread has waited for such turns, in total.
+  static Duration get_permit_wait_time();
 
  private:
   struct Worker;

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <functional>
 #include <queue>
 #include <thread>
@@ -32,17 +31,31 @@ class JobScheduler {
   // Frees the job's slot in the window. Call before its entry is installed, so that a retry of it is never
   // taken for a duplicate.
   void release_job(int64_t job_id);
+  // Frees the slot of a job that stays pending. It starts again after resume_load_waiters if it
+  // `waits_for_load`, and otherwise after about a second. Any number of such jobs take constant memory.
+  void evict_job(int64_t job_id, bool waits_for_load);
+  void resume_load_waiters();
 
  private:
   struct Released {
     int64_t job_id = 0;
   };
+  struct Evicted {
+    int64_t job_id = 0;
+    bool waits_for_load = false;
+  };
+  struct LoadEnded {};
   struct IdRange {
     int64_t begin = INT64_MAX;
     int64_t end = 0;
 
     bool is_empty() const { return begin >= end; }
     void add_range(IdRange other) { *this = {std::min(begin, other.begin), std::max(end, other.end)}; }
+  };
+  // Its range may also have other jobs, which a scan skips or starts once more.
+  struct EvictedJobs {
+    IdRange range;
+    int64_t min_enqueued_at_us = INT64_MAX;
   };
   struct JobPage {
     std::vector<sql::PendingJobHeader> jobs;
@@ -59,6 +72,7 @@ class JobScheduler {
 
   Duration select_poll_interval();
   void process_events();
+  void record_eviction(Evicted eviction);
   bool has_room() const;
   bool has_missed_jobs() const { return !rescan_.is_empty() || !next_rescan_.is_empty(); }
   void admit_job(const sql::PendingJobHeader& job);
@@ -76,9 +90,9 @@ class JobScheduler {
   RecordState& records_;
   const std::atomic<size_t>& parked_count_;
   const StartJobs start_jobs_;
-  Mailbox<std::variant<std::vector<sql::PendingJobHeader>, Released>> events_;
+  Mailbox<std::variant<std::vector<sql::PendingJobHeader>, Released, Evicted, LoadEnded>> events_;
 
-  // Every pending job with an ID below the cursor is in the window, in `events_`, or in a range to rescan.
+  // Every pending job with an ID below the cursor is in the window, in `events_`, evicted, or in a range to rescan.
   int64_t cursor_ = 0;
   bool has_unscanned_jobs_ = true;
   IdRange rescan_;  // It only shrinks, so no job in it is passed over for ever.
@@ -86,6 +100,9 @@ class JobScheduler {
   bool is_rescan_turn_ = false;
   IdRange unreadable_;  // Scanned again at `retry_at_`, since a read error may pass.
   TimePoint retry_at_;
+  EvictedJobs load_waiters_;
+  EvictedJobs deferred_;  // Scanned again at `resume_at_`.
+  TimePoint resume_at_;
   bool was_last_page_damaged_ = false;
   // A job's record has the time of its transaction, which in a block can be long before the commit. These are
   // the greatest such lags of the unique jobs that were left to a scan, in this and the previous period of
@@ -93,9 +110,9 @@ class JobScheduler {
   std::chrono::microseconds commit_lag_{};
   std::chrono::microseconds previous_commit_lag_ = std::chrono::microseconds::max();
   TimePoint period_started_at_ = Clock::now();
-  absl::flat_hash_set<int64_t> window_;
+  absl::flat_hash_map<int64_t, int64_t> window_;  // Each job's `enqueued_at_us`, by its ID.
   std::priority_queue<DueJob, std::vector<DueJob>, std::greater<>> waiting_;
-  std::deque<sql::PendingJobHeader> scheduled_;  // Oldest first; some have left the window.
+  TimePoint next_age_update_at_;
 
   std::atomic<bool> is_idle_ = false;
   Wakeup wakeup_;

@@ -66,6 +66,22 @@ TEST_F(JobSchedulerTest, JobsThatCommitAfterAHigherIdStayWithinTheWindow) {
   finish_all_jobs();
 }
 
+TEST_F(JobSchedulerTest, EvictedJobsLeaveTheWindowAndStartAgain) {
+  queue_jobs(1, kJobCount);
+  std::vector<int> start_counts(kJobCount + 1);
+  while (start_counts.back() == 0) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    for (const int64_t id : started_ids.take_all()) {
+      ++start_counts[id];
+      scheduler.evict_job(id, /*waits_for_load=*/id < kJobCount);
+    }
+  }
+  EXPECT_EQ(std::ranges::count(start_counts, 1), kJobCount);
+  EXPECT_EQ(finish_started_jobs(), std::vector{kJobCount});
+  scheduler.resume_load_waiters();
+  finish_all_jobs();
+}
+
 TEST_F(JobSchedulerTest, RetriedJobsDoNotStarveANewOne) {
   queue_jobs(1, kJobCount);
   finish_all_jobs();

@@ -17,7 +17,8 @@ struct ExecutedAttempt {
             .execution_time = finished_at - started_at,
             .has_used_long_cpu_time = has_used_long_cpu_time,
             .inputs = inputs,
-            .reusable_inputs = &reusable_inputs};
+            .reusable_inputs = &reusable_inputs,
+ .changes_schema = attempt->pages.changes_schema};
   }
 
   std::optional<Attempt> attempt;

@@ -12,6 +12,8 @@ constexpr std::array kWeights = {get_weight(Priority::kHigh), get_weight(Priorit
                                  get_weight(Priority::kLow), 2};
 // One long command must not stop its whole class while the others catch up with it.
 constexpr Duration kMaxPriorityDebt = std::chrono::milliseconds(2);
+// Jobs pass no admission, so slower ones must repay more of their time.
+constexpr Duration kMaxJobDebt = std::chrono::milliseconds(25);
 constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
 // Closed connections are never reported, so the set of job producers is emptied at this size.
 constexpr size_t kMaxJobProducerCount = 100'000;
@@ -22,15 +24,21 @@ size_t get_task_class_index(const Task& task) {
                        : static_cast<size_t>(std::min(task.priority, Priority::kLow));
 }
 
-size_t get_task_bytes(const Task& task) {
-  return task.is_job() ? 0 : sizeof task + task.work->size();
-}
-
 std::pair<OriginId, uint64_t> get_lane_key(const Task& task) {
   return {task.id.origin, task.connection_id};
 }
 
 }  // namespace
+
+size_t CommandQueue::get_task_bytes(const Task& task) {
+  return task.is_job() ? 0 : sizeof task + task.work->size();
+}
+
+size_t CommandQueue::Lane::count_bytes() const {
+  size_t byte_count = 0;
+  for (const Task& task : tasks_) byte_count += task.queued_bytes;
+  return byte_count;
+}
 
 bool CommandQueue::has_room(const Task& command, size_t max_bytes) const {
   if (queued_bytes_ <= max_bytes) return true;
@@ -83,14 +91,7 @@ void CommandQueue::prefetch_tasks(const Lane& popped_lane, const LaneRotation<La
 }
 
 void CommandQueue::finish(Lane& lane, Usage usage) {
-  queued_bytes_ -= lane.current_task_bytes_;
-  classes_[lane.class_index_].queued_bytes -= lane.current_task_bytes_;
-  classes_[lane.class_index_].current_task_bytes -= lane.current_task_bytes_;
-  --task_count_;
   const auto key = get_lane_key(lane.tasks_.front());
-  lane.tasks_.pop_front();
-  --classes_[lane.class_index_].running_count;
-
   if (lane.class_index_ == kJobClassIndex) {
     job_throttle_.record_job(usage.execution_time);
   } else {
@@ -103,11 +104,33 @@ void CommandQueue::finish(Lane& lane, Usage usage) {
     }
     job_throttle_.record_command(static_cast<Priority>(lane.class_index_), usage.pending_job_delta);
   }
-  Duration& class_time = classes_[lane.class_index_].virtual_time;
-  class_time += usage.execution_time / kWeights[lane.class_index_];
-  if (lane.class_index_ != kJobClassIndex)
-    class_time = std::min(class_time, virtual_time_ + kMaxPriorityDebt);
+  charge_time(lane, usage.execution_time);
+  remove_current_task(lane);
+}
 
+void CommandQueue::charge_time(const Lane& lane, Duration execution_time) {
+  Duration& class_time = classes_[lane.class_index_].virtual_time;
+  class_time = std::min(class_time + execution_time / kWeights[lane.class_index_],
+                        virtual_time_ + (lane.class_index_ == kJobClassIndex ? kMaxJobDebt : kMaxPriorityDebt));
+}
+
+void CommandQueue::evict_job(Lane& lane) {
+  remove_current_task(lane);
+}
+
+void CommandQueue::set_has_evicted_jobs(bool has_evicted_jobs) {
+  has_evicted_jobs_ = has_evicted_jobs;
+  update_ready_count();
+}
+
+void CommandQueue::remove_current_task(Lane& lane) {
+  queued_bytes_ -= lane.current_task_bytes_;
+  classes_[lane.class_index_].queued_bytes -= lane.current_task_bytes_;
+  classes_[lane.class_index_].current_task_bytes -= lane.current_task_bytes_;
+  --task_count_;
+  const auto key = get_lane_key(lane.tasks_.front());
+  lane.tasks_.pop_front();
+  --classes_[lane.class_index_].running_count;
   if (lane.tasks_.empty()) {
     lanes_.erase(key);
   } else {
@@ -124,6 +147,7 @@ void CommandQueue::requeue(Lane& lane) {
 
 bool CommandQueue::must_throttle(const Lane& lane, int64_t pending_job_delta) const {
   if (!job_throttle_.has_debt() || lane.class_index_ == kJobClassIndex) return false;
+  if (lane.current_task_->has_step) return false;  // The jobs may be waiting for its load.
   const ProducerKind kind = job_throttle_.classify_command(pending_job_delta);
   // A lane's kind only rises, so a command is throttled at most twice.
   return kind > lane.producer_kind_ && !can_run_command(lane.class_index_, kind);
@@ -140,9 +164,9 @@ void CommandQueue::park(Lane& lane) {
   update_ready_count();
 }
 
-void CommandQueue::unpark(Lane& lane) {
+void CommandQueue::unpark(Lane& lane, Turn turn) {
   --classes_[lane.class_index_].parked_count;
-  make_ready(lane, Turn::kFirst);
+  make_ready(lane, turn);
   update_ready_count();
 }
 
@@ -212,7 +236,7 @@ void CommandQueue::make_ready(Lane& lane, Turn turn) {
 bool CommandQueue::can_run_command(size_t class_index, ProducerKind kind) const {
   if (job_throttle_.can_run_command(static_cast<Priority>(class_index), kind)) return true;
   const Class& jobs = classes_[kJobClassIndex];
-  return jobs.parked_count > 0 && jobs.ready_count + jobs.running_count == 0 && can_start_long_job() &&
+  return (jobs.parked_count > 0 || has_evicted_jobs_) && jobs.ready_count + jobs.running_count == 0 && can_start_long_job() &&
          !job_throttle_.is_backlog_full();
 }
 

@@ -37,13 +37,17 @@ class CommandQueue {
     int64_t pending_job_delta = 0;
   };
 
+  enum class Turn { kLast, kFirst };
+
+  static size_t get_task_bytes(const Task& task);
+
   // Whether a queue that is full past `max_bytes` may take the command. So that a few connections cannot get
   // all others refused, each priority has two reserves past that: for any command, and for a connection's
   // first.
   bool has_room(const Task& command, size_t max_bytes) const;
   void push(Task task);
   // Returns a lane whose current task the caller must run, or null. The caller then passes the lane to
-  // finish, requeue, throttle or park.
+  // finish, requeue, throttle, park or evict_job.
   Lane* pop();
   void finish(Lane& lane, Usage usage);
   void requeue(Lane& lane);
@@ -53,7 +57,14 @@ class CommandQueue {
   void throttle(Lane& lane, int64_t pending_job_delta);
   // Sets the lane aside until unpark.
   void park(Lane& lane);
-  void unpark(Lane& lane);
+  // Only a lane that is sure to make progress may go first, or such lanes could take all turns.
+  void unpark(Lane& lane, Turn turn = Turn::kFirst);
+  // Counts an attempt that has not finished its task against the lane's class.
+  void charge_time(const Lane& lane, Duration execution_time);
+  // Drops a job that cannot run now. It stays pending in the record store.
+  void evict_job(Lane& lane);
+  // Whether evicted jobs wait for something. They then count like parked ones.
+  void set_has_evicted_jobs(bool has_evicted_jobs);
 
   // Reports the entries that are installed but not applied, and the pending jobs. Call about every
   // millisecond: see JobThrottle.
@@ -77,6 +88,7 @@ class CommandQueue {
    public:
     Task& get_current_task() const { return *current_task_; }
     size_t get_class_index() const { return class_index_; }
+    size_t count_bytes() const;
     bool is_cancelled() const { return current_task_->id.number <= cancelled_through_; }
     bool is_interrupted(TimePoint now) const { return is_cancelled() || now >= current_task_->deadline; }
 
@@ -108,7 +120,7 @@ class CommandQueue {
 
   static void prefetch_tasks(const Lane& popped_lane, const LaneRotation<Lane>& rotation);
   void start_current_task(Lane& lane);
-  enum class Turn { kLast, kFirst };
+  void remove_current_task(Lane& lane);
   void make_ready(Lane& lane, Turn turn = Turn::kLast);
   bool can_run_command(size_t class_index, ProducerKind kind) const;
   size_t count_runnable_lanes(size_t class_index, size_t kind_index) const;
@@ -118,6 +130,7 @@ class CommandQueue {
   std::array<Class, kClassCount> classes_;
   Duration virtual_time_{};  // Of the class served last.
   JobThrottle job_throttle_;
+  bool has_evicted_jobs_ = false;
 
   // Connections whose last command added to an excessive job backlog. Their next one probably does too, so it
   // waits before it runs, and need not run twice.

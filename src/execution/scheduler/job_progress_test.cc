@@ -70,9 +70,11 @@ TEST_F(JobProgressTest, FullBacklogDelaysAJobWhileOthersShortenIt) {
     return action;
   };
   submit_jobs(1);
+  scheduler.tick(now, 0, kMaxPendingJobCount);
+  ASSERT_EQ(run_next_job(1000), Action::kStop);
   for (uint64_t id = 2; id < 20; ++id) {
     scheduler.tick(now += seconds(2), 0, kMaxPendingJobCount);
-    ASSERT_EQ(run_next_job(1000), Action::kStop);
+    ASSERT_FALSE(scheduler.start_task(now));
     scheduler.submit({.id = {{}, id}, .connection_id = id, .work = make_shared_bytes("")});
     ASSERT_EQ(run_next_job(-1), Action::kInstall);
   }

@@ -36,10 +36,12 @@ constexpr Duration kMaxJobDeferral = milliseconds(10'000);
 // jobs like it, so the wait ends after this long without progress, or if this many jobs are parked.
 constexpr Duration kBacklogProgressTimeout = std::chrono::seconds(10);
 constexpr size_t kMaxBacklogParkedJobCount = 4096;
+// Further jobs that this node's trouble has stopped are evicted.
+constexpr size_t kMaxDeferredJobCount = 1024;
 
-// Between the attempts of a task that waits for a large COPY.
-constexpr Duration kMinLoadWait = milliseconds(50);
-constexpr Duration kMaxLoadWait = milliseconds(2000);
+Error make_load_queue_error() {
+  return {sqlstate::kBusy, "too many writes are waiting for a large COPY", "retry_after_ms=1000"};
+}
 
 // No client retries a job, so it outlasts this node's own trouble. It also waits if even its failure cannot
 // be recorded.
@@ -66,15 +68,25 @@ void TaskScheduler::submit(Task task) {
     if (task.is_job()) options_.irreproducible_commands.erase(task.id);  // `retry_job` keeps the ID.
   } else if (!task.is_job() && !queue_.has_room(task, options_.max_queued_bytes)) {
     task.replace_with_failure({sqlstate::kBusy, "the master's queue is full", "retry_after_ms=500"});
+  } else if (!load_waiters_.try_admit_command(task)) {
+    task.replace_with_failure(make_load_queue_error());
   }
   queue_.push(std::move(task));
 }
 
+void TaskScheduler::cancel(OriginId origin, uint64_t connection_id) {
+  queue_.cancel(origin, connection_id);
+  load_waiters_.resume_connection({origin, connection_id}, ticked_at_);
+}
+
 void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t pending_job_count) {
+  ticked_at_ = now;
   pending_job_count_ = pending_job_count;
   queue_.set_backlog(unapplied_entry_count, pending_job_count);
   while (!deferred_lanes_.empty() && deferred_lanes_.begin()->first <= now)
-    queue_.unpark(*deferred_lanes_.extract(deferred_lanes_.begin()).mapped());
+    queue_.unpark(*deferred_lanes_.extract(deferred_lanes_.begin()).mapped(), CommandQueue::Turn::kLast);
+  resume_backlog_waiters(now);
+  load_waiters_.resume_expired(now);
   long_tasks_.resume_jobs();
   if (now < next_interrupt_scan_at_) return;
   next_interrupt_scan_at_ = now + kInterruptScanInterval;
@@ -90,7 +102,11 @@ std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
   CommandQueue::Lane* lane = queue_.pop();
   if (lane == nullptr) return std::nullopt;
   Task& task = lane->get_current_task();
-  Run run{*lane, task, now};
+  Run run{.lane = *lane,
+ .task = task,
+ .started_at = now,
+ .schema_change_count = schema_change_count_,
+ .load_change_count = load_change_count_};
   if (!task.parked_read_set.empty()) {
     reservations_.reserve(task, std::exchange(task.parked_read_set, {}), task.parked_snapshot_index);
     if (task.long_task && task.long_task->inputs) request_announcement(run);
@@ -102,6 +118,7 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
   const bool has_waited = end_follower_wait(run, now);
   if (!has_waited) {
     run.pending_job_delta = outcome.pending_job_delta;
+    run.changes_schema = outcome.changes_schema;
     if (run.task.is_job() && run.pending_job_delta > 0 &&
         pending_job_count_ + run.pending_job_delta > kMaxPendingJobCount)
       return wait_for_backlog(run, now);
@@ -179,7 +196,7 @@ TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOu
   const Duration deferral = std::min(outcome.execution_time * kJobDeferralFactor, kMaxJobDeferral);
   if (task.is_job() && !task.was_deferred && deferral > kMinJobDeferral && !outcome.is_valid) {
     task.was_deferred = true;
-    return defer_task(run, now + deferral);
+    return defer_job(run, now + deferral, now);
   }
 
   const bool is_announced = std::exchange(task.long_task->inputs, outcome.inputs) == outcome.inputs;
@@ -253,6 +270,7 @@ Duration TaskScheduler::finish_task(Run& run, Index index, TimePoint now) {
   if (run.task.reservation_ticket != 0) reservations_.flag_overtaken_tasks(run.task);
   if (run.task.is_job() && run.pending_job_delta < 0 && !run.task.is_replaced_with_failure)
     backlog_full_since_.reset();
+  if (run.changes_schema) record_schema_change(run.task, now);
   end_run(run);
   const Duration execution_time = now - run.started_at - run.follower_wait;
   queue_.finish(run.lane, {execution_time, run.pending_job_delta});
@@ -290,7 +308,7 @@ TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, 
     long_tasks_.postpone_until_alone(run.lane);
     return Action::kStop;
   }
-  if (run.task.is_job() && must_defer_job(run.task, error)) return defer_task(run, now + kMinJobDeferral);
+  if (run.task.is_job() && must_defer_job(run.task, error)) return defer_job(run, now + kMinJobDeferral, now);
   run.task.replace_with_failure(error);
   return Action::kExecute;
 }
@@ -317,8 +335,12 @@ void TaskScheduler::resume_lock_waiter(CommandId id, TimePoint now) {
 TaskScheduler::Action TaskScheduler::wait_for_backlog(Run& run, TimePoint now) {
   if (!backlog_full_since_) backlog_full_since_ = now;
   if (run.pending_job_delta < kMaxPendingJobCount && now - *backlog_full_since_ < kBacklogProgressTimeout &&
-      queue_.get_parked_job_count() < kMaxBacklogParkedJobCount)
-    return defer_task(run, now + kMinJobDeferral);
+      backlog_waiters_.size() < kMaxBacklogParkedJobCount) {
+    end_failed_run(run, now);
+    queue_.park(run.lane);
+    backlog_waiters_.emplace(run.pending_job_delta, &run.lane);
+    return Action::kStop;
+  }
   run.task.replace_with_failure(
       {sqlstate::kProgramLimitExceeded,
        fmt::format("the job queues {} jobs, which exceeds the limit of {} pending jobs",
@@ -326,31 +348,73 @@ TaskScheduler::Action TaskScheduler::wait_for_backlog(Run& run, TimePoint now) {
   return Action::kExecute;
 }
 
-// See sql::LoadLocks.
-TaskScheduler::Action TaskScheduler::wait_for_load(Run& run, const Error& conflict, TimePoint now) {
-  Task& task = run.task;
-  Duration wait = std::clamp((now - run.started_at) * kJobDeferralFactor, kMinLoadWait, kMaxLoadWait);
-  if (task.lock_timeout_ms != 0) {
-    if (task.load_wait_ms >= task.lock_timeout_ms) {
-      task.replace_with_failure(
-          {conflict.sqlstate, "canceling statement due to lock timeout", conflict.message});
-      return Action::kExecute;
-    }
-    wait = std::min<Duration>(wait, milliseconds(task.lock_timeout_ms - task.load_wait_ms));
-    task.load_wait_ms += static_cast<uint32_t>(wait / milliseconds(1));
+// Resumes those whose successors fit together, or all of them so that they fail.
+void TaskScheduler::resume_backlog_waiters(TimePoint now) {
+  if (backlog_waiters_.empty()) return;
+  if (!backlog_full_since_) backlog_full_since_ = now;
+  const bool has_timed_out = now - *backlog_full_since_ >= kBacklogProgressTimeout;
+  for (int64_t free_count = kMaxPendingJobCount - pending_job_count_;
+       !backlog_waiters_.empty() && (has_timed_out || backlog_waiters_.begin()->first <= free_count);) {
+    const auto waiter = backlog_waiters_.extract(backlog_waiters_.begin());
+    free_count -= waiter.key();
+    queue_.unpark(*waiter.mapped(), CommandQueue::Turn::kLast);
   }
-  if (task.lock_token) task.lock_token->has_waited_for_load = true;
-  task.received_at =
-      now + wait;  // The wait is no sign of overload, so it does not count as time in the queue.
-  return defer_task(run, std::min(task.received_at, task.deadline));
 }
 
-TaskScheduler::Action TaskScheduler::defer_task(Run& run, TimePoint resume_at) {
-  end_run(run);
-  run.task.long_task.reset();
+// See sql::LoadLocks. A load ends only by a step that changes the schema.
+void TaskScheduler::record_schema_change(const Task& task, TimePoint now) {
+  ++schema_change_count_;
+  if (!task.has_step) return load_waiters_.resume_steps(now);
+  ++load_change_count_;
+  load_waiters_.resume_all(now);
+  queue_.set_has_evicted_jobs(false);
+  if (options_.on_load_ended) options_.on_load_ended();
+}
+
+TaskScheduler::Action TaskScheduler::wait_for_load(Run& run, const Error& conflict, TimePoint now) {
+  Task& task = run.task;
+  // The signal may have come after the attempt's snapshot.
+  const bool has_schema_changed = std::exchange(run.schema_change_count, schema_change_count_) != schema_change_count_;
+  const bool has_load_changed = std::exchange(run.load_change_count, load_change_count_) != load_change_count_;
+  if (task.is_step ? has_schema_changed : has_load_changed) return Action::kExecute;
+  if (task.is_job()) return evict_job(run, EvictionCause::kLoad, now);
+
+  if (task.lock_timeout_ms != 0)
+    task.load_wait_end_time = std::min(task.load_wait_end_time, now + milliseconds(task.lock_timeout_ms));
+  if (now >= task.load_wait_end_time) {
+    task.replace_with_failure({conflict.sqlstate, "canceling statement due to lock timeout", conflict.message});
+  } else if (load_waiters_.is_full()) {
+    task.replace_with_failure(make_load_queue_error());
+  }
+  if (task.is_replaced_with_failure || run.lane.is_cancelled()) return Action::kExecute;
+  if (task.lock_token) task.lock_token->has_waited_for_load = true;
+  end_failed_run(run, now);
+  load_waiters_.park(run.lane, std::min(task.load_wait_end_time, task.deadline));
+  return Action::kStop;
+}
+
+TaskScheduler::Action TaskScheduler::defer_job(Run& run, TimePoint resume_at, TimePoint now) {
+  // Only the task knows that the job has failed, or has already been deferred for its conflicts.
+  if (deferred_lanes_.size() >= kMaxDeferredJobCount && !run.task.is_replaced_with_failure && !run.task.was_deferred)
+ return evict_job(run, EvictionCause::kLocalFailure, now);
+  end_failed_run(run, now);
   queue_.park(run.lane);
   deferred_lanes_.emplace(resume_at, &run.lane);
   return Action::kStop;
+}
+
+TaskScheduler::Action TaskScheduler::evict_job(Run& run, EvictionCause cause, TimePoint now) {
+  end_failed_run(run, now);
+  options_.on_job_evicted(run.task, cause);
+  if (cause == EvictionCause::kLoad) queue_.set_has_evicted_jobs(true);
+  queue_.evict_job(run.lane);
+  return Action::kStop;
+}
+
+void TaskScheduler::end_failed_run(Run& run, TimePoint now) {
+  end_run(run);
+  run.task.long_task.reset();
+  queue_.charge_time(run.lane, now - run.started_at - run.follower_wait);
 }
 
 void TaskScheduler::end_run(Run& run) {

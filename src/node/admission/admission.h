@@ -28,6 +28,14 @@ class Admission {
   // Call once for each admitted write, whatever its outcome.
   void release_write(Priority priority) { --get_class(priority).outstanding_count; }
 
+  // An admitted write that waits for a large COPY counts only against the limit on memory. Call it with false
+  // before release_write.
+  void set_write_waiting(Priority priority, bool is_waiting) {
+    PriorityClass& target = get_class(priority);
+    ++(is_waiting ? target.waiting_count : target.outstanding_count);
+    --(is_waiting ? target.outstanding_count : target.waiting_count);
+  }
+
   void record_commit(Priority priority, const OverloadController::Completion& completion) {
     get_class(priority).controller.record_completion(completion);
   }
@@ -56,6 +64,7 @@ class Admission {
     std::atomic<size_t> max_write_count = kNoLimit;
     std::atomic<bool> refuses = false;
     std::atomic<Duration> retry_delay{};
+    std::atomic<size_t> waiting_count = 0;  // `outstanding_count` leaves them out.
 
     alignas(64) std::atomic<size_t> outstanding_count = 0;
     std::atomic<size_t> starting_block_count = 0;

@@ -33,9 +33,11 @@ struct Escalation {
   std::vector<EscalatedWrite> writes;
   std::vector<uint64_t> cancelled_connection_ids;
   std::vector<Index> prepared_indexes;     // See Engine::list_finished_preparations.
-  std::optional<LagMonitor::Probe> probe;  // The only field that travels from the master, with `term`.
+  std::optional<LagMonitor::Probe> probe;  // It travels from the master, with `term`.
   std::optional<uint64_t> lag_us;          // The answer.
   bool is_refusing = false;  // With `lag_us`: the sender refuses writes. With `probe`: some voter does.
+  // From the master, with `term`: all connections of `origin` whose writes wait for a large COPY.
+  std::optional<std::vector<uint64_t>> waiting_connection_ids;
 };
 
 // See LockRouter::apply_fence.

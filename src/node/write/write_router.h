@@ -56,6 +56,7 @@ class WriteRouter {
   void push_request(Request request);
   void process_requests();
   void publish_preparation_status(const consensus::Core& core);
+  void report_load_waiters(TimePoint now);
   void update_round_interval(Index installed_index, TimePoint now);
   void send_message(NodeId peer, const Escalation& escalation);
   void send_escalation(const Escalation& escalation);
@@ -77,6 +78,16 @@ class WriteRouter {
   EscalationFilter filter_;
   LagMonitor lags_;
   TimePoint refusal_report_expiry_;  // See Escalation::is_refusing.
+  // On the master, for the term of `target_`.
+  struct LoadWaiterReports {
+    std::map<NodeId, execution::OriginId> origins;  // Of the peers that have sent writes.
+    uint64_t version = 0;
+    std::vector<execution::LoadWaiters::Connection> connections;
+    TimePoint next_report_at;
+    bool must_report = false;
+  };
+  LoadWaiterReports load_waiters_;
+  const execution::OriginId origin_;
   PreparationReports preparations_;
   std::optional<execution::PreparationStatus> published_status_;  // To the master of `target_`.
 };

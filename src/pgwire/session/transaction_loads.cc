@@ -198,8 +198,9 @@ Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const 
     if (is_extension) throw;  // The rows of the previous COPY are gone, so the block must fail.
     if (parsed.request_id && error.sqlstate == sqlstate::kRequestIdReused) {
       is_retry = true;
-    } else if (parsed.request_id && sql::is_final_error(error)) {
-      step = sql::PublishLoad{.failure = error};  // The master records it.
+    } else if (sql::is_final_error(error)) {
+      // A request ID records it. In the retry of a block that has committed, the statement gets 22023 instead.
+      step = sql::PublishLoad{.failure = error};
     } else if (!has_obstacle) {
       throw;
     }

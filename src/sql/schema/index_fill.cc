@@ -108,14 +108,13 @@ std::optional<ChangeRequest> make_request(TransactionContext& context, const std
     return make_index_request(context, table, index, sql.starts_with("CREATE UNIQUE"),
                               replace_added_columns(context, table, index, get_index_body(sql)));
   }
-  std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
+  const std::optional<StoredConstraint> key = find_index_constraint(context, table, index);
   // The index of a constraint has the fields of a descending primary key in ascending order.
   if (!key || std::ranges::any_of(describe_fields(connection, table),
                                   [](const Row& field) { return field[1] != Value(int64_t{0}); }))
     return std::nullopt;
   // A hidden unique index checks each row at once. The existing index checks such a key later, and suffices.
   const bool is_unique = !is_rebuild || !key->is_deferrable;
-  key->has_equal_nulls &= is_unique;
   return make_index_request(
       context, table, split_stored_name(context.schema, table).get_sibling_name(key->name),
       is_unique,

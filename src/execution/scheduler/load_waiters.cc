@@ -1,0 +1,68 @@
+#include "execution/scheduler/load_waiters.h"
+
+namespace quorate::execution {
+
+void LoadWaiters::park(CommandQueue::Lane& lane, TimePoint end_time) {
+  const Task& task = lane.get_current_task();
+  const Connection connection{task.id.origin, task.connection_id};
+  const Waiter waiter{&lane, end_time, lane.count_bytes(), ++version_};
+  queue_.park(lane);
+  waiters_.emplace(connection, waiter);
+  end_times_.emplace(end_time, connection);
+  byte_count_ += waiter.byte_count;
+  step_count_ += task.is_step ? 1 : 0;
+}
+
+bool LoadWaiters::try_admit_command(const Task& command) {
+  const auto found = waiters_.find({command.id.origin, command.connection_id});
+  if (found == waiters_.end()) return true;
+  if (is_full()) return false;
+  const size_t byte_count = CommandQueue::get_task_bytes(command);
+  found->second.byte_count += byte_count;
+  byte_count_ += byte_count;
+  return true;
+}
+
+void LoadWaiters::resume_connection(Connection connection, TimePoint now) {
+  const auto node = waiters_.extract(connection);
+  if (!node) return;
+  const Waiter& waiter = node.mapped();
+  Task& task = waiter.lane->get_current_task();
+  end_times_.erase({waiter.end_time, connection});
+  byte_count_ -= waiter.byte_count;
+  step_count_ -= task.is_step ? 1 : 0;
+  ++version_;
+  task.received_at = now;  // The wait is no sign of overload.
+  queue_.unpark(*waiter.lane, CommandQueue::Turn::kLast);
+}
+
+void LoadWaiters::resume_if(absl::FunctionRef<bool(const Task&)> predicate, TimePoint now) {
+  std::vector<std::pair<uint64_t, Connection>> connections;
+  for (const auto& [connection, waiter] : waiters_) {
+    if (predicate(waiter.lane->get_current_task())) connections.emplace_back(waiter.position, connection);
+  }
+  std::ranges::sort(connections);
+  for (const auto& [position, connection] : connections) resume_connection(connection, now);
+}
+
+void LoadWaiters::resume_all(TimePoint now) {
+  resume_if([](const Task&) { return true; }, now);
+}
+
+void LoadWaiters::resume_steps(TimePoint now) {
+  if (step_count_ != 0) resume_if([](const Task& task) { return task.is_step; }, now);
+}
+
+void LoadWaiters::resume_expired(TimePoint now) {
+  while (!end_times_.empty() && end_times_.begin()->first <= now)
+    resume_connection(end_times_.begin()->second, now);
+}
+
+std::vector<LoadWaiters::Connection> LoadWaiters::list_connections() const {
+  std::vector<Connection> connections;
+  connections.reserve(waiters_.size());
+  for (const auto& [connection, waiter] : waiters_) connections.push_back(connection);
+  return connections;
+}
+
+}  // namespace quorate::execution
