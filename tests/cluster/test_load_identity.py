@@ -159,12 +159,14 @@ def test_only_old_rows_are_exempt_from_a_key_that_is_not_valid(node):
 
 
 def test_copy_draws_from_the_restarted_autoincrement_counter(node):
-    node.query("CREATE TABLE parts (number INTEGER PRIMARY KEY AUTOINCREMENT, id INTEGER, ref INTEGER);"
-               "INSERT INTO parts (id) VALUES (1), (2)")
-    with node.connect(autocommit=False) as connection:
-        connection.execute("TRUNCATE parts RESTART IDENTITY")
-        copy_rows(connection, "parts")
-    assert node.query("SELECT min(number) FROM parts") == [(1,)]
+    node.query("CREATE TABLE parts (number INTEGER PRIMARY KEY AUTOINCREMENT, id INTEGER, ref INTEGER)")
+    for byte_count in (OVERSIZED_BYTES, STEPPED_BYTES):  # The new table has no counter yet.
+        with node.connect(autocommit=False) as connection:
+            connection.execute("TRUNCATE parts RESTART IDENTITY")
+            copy_rows(connection, "parts", byte_count=byte_count)
+        assert node.query("SELECT min(number) FROM parts") == [(1,)]
+        node.query("DELETE FROM parts")
+        assert node.query("INSERT INTO parts (id) VALUES (1) RETURNING number") == [(ROW_COUNT + 1,)]
 
 
 def test_commit_of_a_load_needs_the_privilege(node):

@@ -351,14 +351,14 @@ TaskScheduler::Action TaskScheduler::wait_for_backlog(Run& run, TimePoint now) {
 // Resumes those whose successors fit together, or all of them so that they fail.
 void TaskScheduler::resume_backlog_waiters(TimePoint now) {
   if (backlog_waiters_.empty()) return;
-  if (!backlog_full_since_) backlog_full_since_ = now;
-  const bool has_timed_out = now - *backlog_full_since_ >= kBacklogProgressTimeout;
+  const bool has_timed_out = backlog_full_since_ && now - *backlog_full_since_ >= kBacklogProgressTimeout;
   for (int64_t free_count = kMaxPendingJobCount - pending_job_count_;
        !backlog_waiters_.empty() && (has_timed_out || backlog_waiters_.begin()->first <= free_count);) {
     const auto waiter = backlog_waiters_.extract(backlog_waiters_.begin());
     free_count -= waiter.key();
     queue_.unpark(*waiter.mapped(), CommandQueue::Turn::kLast);
   }
+  if (!backlog_waiters_.empty() && !backlog_full_since_) backlog_full_since_ = now;
 }
 
 // See sql::LoadLocks. A load ends only by a step that changes the schema.

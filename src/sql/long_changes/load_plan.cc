@@ -69,7 +69,6 @@ bool calls_job_or_sequence_function(const SchemaObject& object) {
   });
 }
 
-// The steps draw from the committed counter, which no fork covers, and the commit would delete that again.
 bool lacks_autoincrement_counter(TransactionContext& context, const std::string& table) {
   int is_autoincrement = 0;
   for (const TableColumn& column : context.schema.find_table(table)->columns) {
@@ -82,7 +81,7 @@ bool lacks_autoincrement_counter(TransactionContext& context, const std::string&
              .empty();
 }
 
-// Sets `definition.starts_empty`.
+// Also completes `definition` for a table that the block has emptied.
 std::string find_obstacle(TransactionContext& context, LoadDefinition& definition) {
   const TableTraits& traits = context.schema.get_traits(definition.table);
   if (traits.has_self_reference && (traits.has_trigger || traits.may_replace_rows))
@@ -108,7 +107,7 @@ std::string find_obstacle(TransactionContext& context, LoadDefinition& definitio
              .empty())
       return fmt::format("its transaction has already written the table \"{}\"", table);
     if (lacks_autoincrement_counter(context, table))
-      return fmt::format("its transaction may have restarted the AUTOINCREMENT key of \"{}\"", table);
+      definition.restarted_sequences.push_back({kAutoincrementCounter});
     definition.starts_empty = true;
   }
   return "";

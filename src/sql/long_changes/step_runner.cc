@@ -11,6 +11,7 @@
 #include "sql/privilege_check.h"
 #include "sql/request_ids/request_record.h"
 #include "sql/schema/stored_definition.h"
+#include "sql/schema/table_storage.h"
 #include "sql/writes/copy_loader.h"
 #include "sql/writes/deferrable_keys.h"
 #include "sql/writes/reference_check.h"
@@ -67,6 +68,9 @@ class StepRunner {
     }
     check_privileges_of_copy();
     check_other_loads(step);
+    // No fork covers the counter, so the steps would go on from the committed one.
+    if (definition.lacks_autoincrement_counter() && has_autoincrement_counter(definition.table))
+      throw SqlException(sqlstate::kFeatureNotSupported, "its transaction has restarted an AUTOINCREMENT key");
 
     LoadState state{.earlier_ids = step.earlier_ids};
     for (const auto& [table, mode] : definition.locks) {
@@ -144,6 +148,13 @@ class StepRunner {
                                {int64_t{state.trees[index].fork_root}, state.tree_names[index]});
         }
       });
+      // The block has just deleted the counter that the steps have made.
+      if (definition.lacks_autoincrement_counter() && !has_autoincrement_counter(definition.table)) {
+        connection.run_query(
+            fmt::format("INSERT INTO sqlite_sequence SELECT ?1, max(coalesce(max({}), 0), 0) FROM {}",
+                        format_row_key(context_, definition.table), quote_identifier(definition.table)),
+            {load_table_object(context_, definition.table).name});
+      }
     });
     for (auto& [table, write] : context_.block_written_tables) {
       if (definition.starts_empty && equals_ignoring_case(table, definition.table))
@@ -209,18 +220,9 @@ class StepRunner {
     check_accesses(context_, plan_.compile(context_).get_translation().accesses);
   }
 
-  // A load that starts empty must not see the committed rows that refer to the old table. Its block has removed
-  // them, but each new parent would count as the repair of a violation, and so hide a real one.
-  std::vector<storage::ForkedTree> list_hidden_children(const LoadDefinition& definition) {
-    std::vector<storage::ForkedTree> trees;
-    if (!definition.starts_empty) return trees;
-    for (const std::string& child : context_.schema.list_referring_tables(definition.table)) {
-      // The block has not written a locked table, so none of its rows refers to the emptied one.
-      if (std::ranges::count(definition.locks, to_lower(child), &TableLock::table) != 0) continue;
-      for (const auto& [name, root] : list_trees(context_, child))
-        trees.push_back({.root = root, .starts_empty = true});
-    }
-    return trees;
+  bool has_autoincrement_counter(const std::string& table) {
+    return !context_.connection.run_query("SELECT 1 FROM sqlite_sequence WHERE name = ?1 COLLATE NOCASE", {table})
+                .empty();
   }
 
   const LoadDefinition& get_definition(LoadId id) {
@@ -261,7 +263,6 @@ class StepRunner {
       std::ranges::copy(LoadStore(context_, earlier_id).read_state().trees,
                         std::back_inserter(earlier_trees));
     }
-    std::ranges::copy(list_hidden_children(get_definition(id)), std::back_inserter(earlier_trees));
 
     Connection& connection = context_.connection;
     storage::PageTransaction& pages = connection.get_pages();

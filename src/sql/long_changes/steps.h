@@ -34,12 +34,19 @@ struct RestartedSequence {
   int64_t offset = 0;
 };
 
+// A RestartedSequence::first_counter. The client's block has no counter for the AUTOINCREMENT key of the table.
+inline constexpr const char* kAutoincrementCounter = "sqlite_sequence";
+
 struct LoadDefinition {
   std::string table;  // In lower case.
   std::vector<TableLock> locks;
   Digest schema_digest{};     // Of the locked tables' definitions, with their enums and sequence options.
   bool starts_empty = false;  // The client's block has emptied `table`, and does so again at its commit.
   std::vector<RestartedSequence> restarted_sequences;
+
+  bool lacks_autoincrement_counter() const {
+    return std::ranges::count(restarted_sequences, kAutoincrementCounter, &RestartedSequence::first_counter) != 0;
+  }
 };
 
 struct LoadPlan {
