@@ -4,8 +4,8 @@
 
 namespace quorate::execution {
 
-// Measures an execution on the calling thread without its waits for a CPU, so that work which fits a time limit
-// alone also fits it beside any other. Sleeps and waits for the disk count.
+// Measures an execution on the calling thread without its waits for a CPU, so that work which fits a time
+// limit alone also fits it beside any other. Sleeps and waits for the disk count.
 class ExecutionTimer {
  public:
   explicit ExecutionTimer(TimePoint now) : started_at_(now), cpu_timer_(now) {}

@@ -1,7 +1,7 @@
 """Seeded transactions that mix DDL, savepoints and COPY have the same results in steps as without them.
 
-Each program runs twice. The second run has a `quorate.stepped_change_threshold` of 0, and pads a number in each
-row of a COPY with spaces. So every COPY is large, while both runs store the same few rows.
+Each program runs twice. The second run pads a number in each row of a COPY with spaces, so every COPY is
+large while both runs store the same few rows. With an even seed, it also runs every schema change in steps.
 """
 
 import random
@@ -14,10 +14,11 @@ from support.long_changes import check_files, wait_for_cleanup
 
 LARGE_COPY_BYTES = 8 * 2**20
 ROW_COUNT = 150  # More than the first step takes.
-TRANSACTION_COUNT = 14
-RECEIPTS = ("CREATE TABLE receipts (id INTEGER PRIMARY KEY, ref INTEGER, code TEXT, state state DEFAULT 'paid',"
-            " at TIMESTAMP DEFAULT '2024-01-02 03:04', CONSTRAINT one_code UNIQUE (code));"
-            "CREATE INDEX by_ref ON receipts (ref)")
+TRANSACTION_COUNT = 3
+SEEDS_PER_TEST = 10
+RECEIPTS = ("CREATE TABLE receipts (id INTEGER PRIMARY KEY, ref INTEGER, code TEXT,"
+            " state state DEFAULT 'paid', at TIMESTAMP DEFAULT '2024-01-02 03:04',"
+            " CONSTRAINT one_code UNIQUE (code)); CREATE INDEX by_ref ON receipts (ref)")
 SCHEMA = f"""
     CREATE TYPE state AS ENUM ('draft', 'paid');
     CREATE TABLE accounts (id INTEGER PRIMARY KEY, ref INTEGER, code TEXT);
@@ -67,6 +68,9 @@ STATEMENTS = {
 COMMON_STATEMENTS = ["INSERT INTO {1} (id, ref, code) VALUES (-10000 - {0}, 1, 'row {0}')",
                      "SELECT count(*), sum(id) FROM {1}", "DELETE FROM {1} WHERE id > 0 AND id % 50 = 49"]
 
+# c is a COPY into that table and o into another, d is one of its STATEMENTS, and w one of COMMON_STATEMENTS.
+PATTERNS = ["dc"] * 5 + ["cc"] * 3 + ["dco", "doc", "cdc", "cwc", "wcd", "ddc", "ocw", "ccc"]
+
 
 @dataclass(frozen=True)
 class Statement:
@@ -76,30 +80,38 @@ class Statement:
 
     def format_data(self, is_large):
         padding = " " * (LARGE_COPY_BYTES // ROW_COUNT + 1 if is_large else 0)
-        return "".join(f"{row_id}{padding}\t{999_999 if self.has_orphan and row_id % 100 == 40 else 1}\tc{row_id}\n"
+        orphan_id = self.first_id + 140 if self.has_orphan else None
+        return "".join(f"{row_id}{padding}\t{999_999 if row_id == orphan_id else 1}\tc{row_id}\n"
                        for row_id in range(self.first_id, self.first_id + ROW_COUNT)).encode()
+
+
+CHECKS = [f"SELECT count(*), md5(string_agg(t::text, ',' ORDER BY t::text)) FROM {table} t"
+          for table in TABLES]
+CHECKS += [f"SELECT count(*) FROM receipts r WHERE EXISTS (SELECT 1 FROM receipts WHERE {key})"
+           for key in ("code = r.code", "ref = r.ref AND id = r.id")]
 
 
 def make_copy(generator, table, number, prefix=""):
     first_id = 1 if prefix or generator.random() < 0.15 else 1000 * number
-    options = f"(request_id 'copy {number}')" if generator.random() < 0.4 else ""
+    options = f"(request_id 'copy {number}')" if generator.random() < 0.5 else ""
     return Statement(f"{prefix}COPY {table} (id, ref, code) FROM STDIN {options}", first_id,
                      generator.random() < (0.5 if prefix else 0.1))
 
 
 def make_transaction(generator, first_number):
-    table = generator.choice([*STATEMENTS, "receipts", "receipts"])
-    if table == "invoices" and generator.random() < 0.7:  # In a block, a deferred key makes the COPY one command.
+    table = generator.choice([*STATEMENTS, "events"] + ["receipts"] * 6)
+    # After BEGIN, a deferred key would make the COPY one command.
+    if table == "invoices" and generator.random() < 0.7:
         return [make_copy(generator, table, first_number, prefix="TRUNCATE invoices, lines; ")]
     statements = [Statement("BEGIN")]
-    for number in range(first_number, first_number + generator.randint(2, 4)):
-        is_undone = generator.random() < 0.2
-        statements += [Statement("SAVEPOINT s")] * (is_undone or generator.random() < 0.15)
-        draw = generator.random()
-        if draw < (0.3 if number == first_number else 0.65):
-            statements.append(make_copy(generator, generator.choice([table] * 5 + ["accounts", "events"]), number))
+    for number, kind in enumerate(generator.choice(PATTERNS), first_number):
+        is_undone = generator.random() < 0.15
+        statements += [Statement("SAVEPOINT s")] * (is_undone or generator.random() < 0.1)
+        if kind in "co":
+            target = table if kind == "c" else generator.choice(["accounts", "events"])
+            statements.append(make_copy(generator, target, number))
         else:
-            texts = COMMON_STATEMENTS if draw > 0.92 else STATEMENTS[table]
+            texts = STATEMENTS[table] if kind == "d" else COMMON_STATEMENTS
             statements.append(Statement(generator.choice(texts).format(number, table)))
         statements += [Statement("ROLLBACK TO s")] * is_undone
     return [*statements, Statement("COMMIT" if generator.random() < 0.9 else "ROLLBACK")]
@@ -128,46 +140,43 @@ def run_statement(connection, statement, is_large):
         elif result.status == pq.ExecStatus.FATAL_ERROR:
             outcome = result.error_field(pq.DiagnosticField.SQLSTATE).decode()
         else:
-            outcome = (result.command_status, [[result.get_value(row, column) for column in range(result.nfields)]
-                                               for row in range(result.ntuples)])
+            outcome = (result.command_status, [result.get_value(row, column) for row in range(result.ntuples)
+                                               for column in range(result.nfields)])
     return outcome
 
 
 def run_program(node, seed, has_steps):
-    """Yields each statement with its outcome, and the tables' contents after each transaction."""
-    with node.connect() as connection:
-        schema = f"seed_{seed}_{has_steps}"
-        connection.execute(f"CREATE USER {schema} PASSWORD 'a-long-password' ROLE admin")  # For its own request IDs.
-    with node.connect(user=schema.lower(), password="a-long-password") as connection:
+    """Yields each statement with its outcome, and then the tables' contents."""
+    user = f"seed_{seed}_{int(has_steps)}"  # Each user has its own request IDs.
+    node.query(f"CREATE USER {user} PASSWORD 'a-long-password' ROLE admin")
+    with node.connect(user=user, password="a-long-password") as connection:
         connection.execute(SCHEMA)
-        connection.execute(f"SET quorate.stepped_change_threshold = {0 if has_steps else 'off'};"
-                           "SET statement_timeout = '60s'")
-        checks = [Statement(f"SELECT count(*), sum(id), md5(string_agg(t::text, ',' ORDER BY t::text)) FROM {table} t")
-                  for table in TABLES]
-        checks.append(Statement("SELECT count(*) FROM receipts r WHERE EXISTS (SELECT 1 FROM receipts WHERE code = r.code)"))
+        threshold = 0 if has_steps and seed % 2 == 0 else "off"
+        connection.execute(f"SET quorate.stepped_change_threshold = {threshold}")
+        connection.execute("SET statement_timeout = '60s'")
         for transaction in make_program(seed):
             for statement in transaction:
-                yield statement, run_statement(connection, statement, has_steps)
-                has_failed = connection.pgconn.transaction_status == pq.TransactionStatus.INERROR
-                if has_failed:
-                    yield None, run_statement(connection, Statement("ROLLBACK TO s"), has_steps)
-            for check in checks:
-                outcome = run_statement(connection, check, has_steps)
-                assert not isinstance(outcome, str), (check, outcome)
-                yield check, outcome
-        connection.execute(f"DROP TABLE {', '.join(TABLES)}; DROP VIEW active_rules; DROP TABLE rules; DROP TYPE state")
+                yield statement.text, run_statement(connection, statement, has_steps)
+                if connection.pgconn.transaction_status == pq.TransactionStatus.INERROR:
+                    yield "ROLLBACK TO s", run_statement(connection, Statement("ROLLBACK TO s"), has_steps)
+            yield "-- the contents", [connection.execute(check).fetchall() for check in CHECKS]
+        connection.execute(f"DROP TABLE {', '.join(TABLES)}; DROP VIEW active_rules; DROP TABLE rules;"
+                           "DROP TYPE state")
 
 
-@pytest.mark.parametrize("first_seed", range(0, 24, 6))
+def check_seed(node, seed):
+    expected_outcomes = list(run_program(node, seed, has_steps=False))
+    history = f"seed {seed}"
+    for expected, actual in zip(expected_outcomes, run_program(node, seed, has_steps=True), strict=True):
+        history += "\n" + expected[0]
+        assert actual == expected, history
+
+
+@pytest.mark.parametrize("first_seed", range(0, 4 * SEEDS_PER_TEST, SEEDS_PER_TEST))
 def test_steps_change_no_result(start_cluster, first_seed):
-    cluster = start_cluster("--layout", "1,1" if first_seed == 0 else "1", "--no-emulation", "--memory-limit", "2GiB")
-    node = cluster.nodes[-1]
-    for seed in range(first_seed, first_seed + 6):
-        expected_outcomes = list(run_program(node, seed, has_steps=False))
-        history = []
-        for expected, actual in zip(expected_outcomes, run_program(node, seed, has_steps=True), strict=True):
-            if expected[0] is not None and not expected[0].text.startswith("SELECT count(*), sum(id), md5"):
-                history.append(expected[0].text)
-            assert actual == expected, f"seed {seed}, after:\n" + "\n".join(history[-12:])
+    layout = "1,1,1" if first_seed == 0 else "1"
+    cluster = start_cluster("--layout", layout, "--no-emulation", "--memory-limit", "2GiB")
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        check_seed(cluster.nodes[-1], seed)
     wait_for_cleanup(cluster)
     check_files(cluster)

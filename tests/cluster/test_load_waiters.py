@@ -1,4 +1,4 @@
-"""A write that waits for a large COPY takes no worker and no room from other work, and runs again only at its end."""
+"""A write that waits for a large COPY takes no worker and no room from other work, and does not poll."""
 
 import contextlib
 import time
@@ -42,25 +42,28 @@ def test_waiting_jobs_leave_the_window_and_all_run_afterwards(cluster, end):
         master.query(f"SELECT count(enqueue('add_item')) FROM generate_series(1, {job_count})")
         master.query("SELECT enqueue('add_other')")
         wait_until(lambda: master.query("SELECT 1 FROM others"), "the job of another table has run")
-        wait_until(lambda: master.get_metric("quorate_oldest_job_age_seconds") > 0, "the gauge has the waiting jobs")
+        wait_until(lambda: master.get_metric("quorate_oldest_job_age_seconds") > 0,
+                   "the gauge has the waiting jobs")
         if end == "handover":
             cluster.control(f"stop {master.name}")
             cluster.control(f"start {master.name}")
             master = cluster.wait_for_master()
         loader.rollback() if end == "ROLLBACK" else loader.commit()
-    wait_until(lambda: master.query("SELECT count(*) FROM items WHERE id < 0") == [(job_count,)], "all jobs have run")
+    wait_until(lambda: master.query("SELECT count(*) FROM items WHERE id < 0") == [(job_count,)],
+               "all jobs have run")
 
 
 def test_waiting_commands_neither_poll_nor_fill_the_window(cluster):
     master, follower = cluster.wait_for_master(), find_follower(cluster)
     with contextlib.ExitStack() as stack:
         loader = stack.enter_context(follower.connect(autocommit=False))
-        waiters = [stack.enter_context(follower.connect()) for _ in range(200)]  # These would look like a stall.
+        waiters = [stack.enter_context(follower.connect()) for _ in range(200)]
         load_items(loader)
         for index, waiter in enumerate(waiters):
             send_commands(waiter, ["CALL add_item()"] * 2)
             if index % 20 == 19:  # Until the master has set them aside, they are load like any other.
-                wait_until(lambda count=2 * (index + 1): master.get_metric("quorate_master_queued_tasks") >= count,
+                count = 2 * (index + 1)
+                wait_until(lambda count=count: master.get_metric("quorate_master_queued_tasks") >= count,
                            "the master has the writes")
                 follower.query("CALL add_other()")
         time.sleep(1)

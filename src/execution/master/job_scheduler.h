@@ -92,7 +92,8 @@ class JobScheduler {
   const StartJobs start_jobs_;
   Mailbox<std::variant<std::vector<sql::PendingJobHeader>, Released, Evicted, LoadEnded>> events_;
 
-  // Every pending job with an ID below the cursor is in the window, in `events_`, evicted, or in a range to rescan.
+  // Every pending job with an ID below the cursor is in the window, in `events_`, evicted, or in a range to
+  // rescan.
   int64_t cursor_ = 0;
   bool has_unscanned_jobs_ = true;
   IdRange rescan_;  // It only shrinks, so no job in it is passed over for ever.

@@ -18,7 +18,7 @@ struct ExecutedAttempt {
             .has_used_long_cpu_time = has_used_long_cpu_time,
             .inputs = inputs,
             .reusable_inputs = &reusable_inputs,
- .changes_schema = attempt->pages.changes_schema};
+            .changes_schema = attempt->pages.changes_schema};
   }
 
   std::optional<Attempt> attempt;

@@ -110,8 +110,9 @@ void CommandQueue::finish(Lane& lane, Usage usage) {
 
 void CommandQueue::charge_time(const Lane& lane, Duration execution_time) {
   Duration& class_time = classes_[lane.class_index_].virtual_time;
-  class_time = std::min(class_time + execution_time / kWeights[lane.class_index_],
-                        virtual_time_ + (lane.class_index_ == kJobClassIndex ? kMaxJobDebt : kMaxPriorityDebt));
+  class_time =
+      std::min(class_time + execution_time / kWeights[lane.class_index_],
+               virtual_time_ + (lane.class_index_ == kJobClassIndex ? kMaxJobDebt : kMaxPriorityDebt));
 }
 
 void CommandQueue::evict_job(Lane& lane) {
@@ -236,8 +237,8 @@ void CommandQueue::make_ready(Lane& lane, Turn turn) {
 bool CommandQueue::can_run_command(size_t class_index, ProducerKind kind) const {
   if (job_throttle_.can_run_command(static_cast<Priority>(class_index), kind)) return true;
   const Class& jobs = classes_[kJobClassIndex];
-  return (jobs.parked_count > 0 || has_evicted_jobs_) && jobs.ready_count + jobs.running_count == 0 && can_start_long_job() &&
-         !job_throttle_.is_backlog_full();
+  return (jobs.parked_count > 0 || has_evicted_jobs_) && jobs.ready_count + jobs.running_count == 0 &&
+         can_start_long_job() && !job_throttle_.is_backlog_full();
 }
 
 size_t CommandQueue::count_runnable_lanes(size_t class_index, size_t kind_index) const {

@@ -103,10 +103,10 @@ std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
   if (lane == nullptr) return std::nullopt;
   Task& task = lane->get_current_task();
   Run run{.lane = *lane,
- .task = task,
- .started_at = now,
- .schema_change_count = schema_change_count_,
- .load_change_count = load_change_count_};
+          .task = task,
+          .started_at = now,
+          .schema_change_count = schema_change_count_,
+          .load_change_count = load_change_count_};
   if (!task.parked_read_set.empty()) {
     reservations_.reserve(task, std::exchange(task.parked_read_set, {}), task.parked_snapshot_index);
     if (task.long_task && task.long_task->inputs) request_announcement(run);
@@ -374,15 +374,18 @@ void TaskScheduler::record_schema_change(const Task& task, TimePoint now) {
 TaskScheduler::Action TaskScheduler::wait_for_load(Run& run, const Error& conflict, TimePoint now) {
   Task& task = run.task;
   // The signal may have come after the attempt's snapshot.
-  const bool has_schema_changed = std::exchange(run.schema_change_count, schema_change_count_) != schema_change_count_;
-  const bool has_load_changed = std::exchange(run.load_change_count, load_change_count_) != load_change_count_;
+  const bool has_schema_changed =
+      std::exchange(run.schema_change_count, schema_change_count_) != schema_change_count_;
+  const bool has_load_changed =
+      std::exchange(run.load_change_count, load_change_count_) != load_change_count_;
   if (task.is_step ? has_schema_changed : has_load_changed) return Action::kExecute;
   if (task.is_job()) return evict_job(run, EvictionCause::kLoad, now);
 
   if (task.lock_timeout_ms != 0)
     task.load_wait_end_time = std::min(task.load_wait_end_time, now + milliseconds(task.lock_timeout_ms));
   if (now >= task.load_wait_end_time) {
-    task.replace_with_failure({conflict.sqlstate, "canceling statement due to lock timeout", conflict.message});
+    task.replace_with_failure(
+        {conflict.sqlstate, "canceling statement due to lock timeout", conflict.message});
   } else if (load_waiters_.is_full()) {
     task.replace_with_failure(make_load_queue_error());
   }
@@ -395,8 +398,9 @@ TaskScheduler::Action TaskScheduler::wait_for_load(Run& run, const Error& confli
 
 TaskScheduler::Action TaskScheduler::defer_job(Run& run, TimePoint resume_at, TimePoint now) {
   // Only the task knows that the job has failed, or has already been deferred for its conflicts.
-  if (deferred_lanes_.size() >= kMaxDeferredJobCount && !run.task.is_replaced_with_failure && !run.task.was_deferred)
- return evict_job(run, EvictionCause::kLocalFailure, now);
+  if (deferred_lanes_.size() >= kMaxDeferredJobCount && !run.task.is_replaced_with_failure &&
+      !run.task.was_deferred)
+    return evict_job(run, EvictionCause::kLocalFailure, now);
   end_failed_run(run, now);
   queue_.park(run.lane);
   deferred_lanes_.emplace(resume_at, &run.lane);

@@ -25,8 +25,9 @@ struct WaiterTest : testing::Test {
 
   void submit_job() {
     ++last_number;
-    scheduler.submit(
-        {.id = {{}, last_number}, .connection_id = last_number, .work = make_shared_bytes(encode(Work(RunJob{})))});
+    scheduler.submit({.id = {{}, last_number},
+                      .connection_id = last_number,
+                      .work = make_shared_bytes(encode(Work(RunJob{})))});
   }
 
   Action fail_next_task(const char* code = sql::kLockNotAvailable) {
@@ -62,10 +63,11 @@ struct WaiterTest : testing::Test {
   ConflictTable conflicts{kMiB};
   std::map<EvictionCause, size_t> eviction_counts;
   int load_end_count = 0;
-  TaskScheduler scheduler{conflicts,
-                          {.max_queued_bytes = kMiB,
-                           .on_job_evicted = [this](const Task&, EvictionCause cause) { ++eviction_counts[cause]; },
-                           .on_load_ended = [this] { ++load_end_count; }}};
+  TaskScheduler scheduler{
+      conflicts,
+      {.max_queued_bytes = kMiB,
+       .on_job_evicted = [this](const Task&, EvictionCause cause) { ++eviction_counts[cause]; },
+       .on_load_ended = [this] { ++load_end_count; }}};
   TimePoint now = Clock::now();
   Index index;
   uint64_t last_number = 0;
@@ -85,7 +87,8 @@ TEST_F(WaiterTest, CommandsRunAgainOnlyAfterTheirSignalAndInOrder) {
   submit_command({.has_step = true});
   const uint64_t queued_number = submit_command();
   install_next_task(/*changes_schema=*/true);
-  for (const uint64_t number : {queued_number, uint64_t{1}, uint64_t{2}}) EXPECT_EQ(install_next_task(), number);
+  for (const uint64_t number : {queued_number, uint64_t{1}, uint64_t{2}})
+    EXPECT_EQ(install_next_task(), number);
 }
 
 TEST_F(WaiterTest, SignalDuringAnAttemptIsNotLost) {
@@ -134,7 +137,8 @@ TEST_F(WaiterTest, JobsThatCannotRunTakeBoundedRoom) {
     }
   }
   EXPECT_EQ(eviction_counts[EvictionCause::kLoad], kJobCount);
-  EXPECT_EQ(eviction_counts[EvictionCause::kLocalFailure] + scheduler.get_queue().get_task_count(), kJobCount);
+  EXPECT_EQ(eviction_counts[EvictionCause::kLocalFailure] + scheduler.get_queue().get_task_count(),
+            kJobCount);
   EXPECT_LT(scheduler.get_queue().get_task_count(), kJobCount / 2);
   change_schema(/*has_step=*/true);
   EXPECT_EQ(load_end_count, 1);
@@ -166,7 +170,8 @@ TEST_F(WaiterTest, JobWaitsUntilItsSuccessorsFitTheBacklog) {
   for (int count = 0; count < 3; ++count) {
     submit_job();
     TaskScheduler::Run run = scheduler.start_task(now).value();
-    ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = true, .pending_job_delta = 100}, now), Action::kStop);
+    ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = true, .pending_job_delta = 100}, now),
+              Action::kStop);
   }
   EXPECT_EQ(count_ready_tasks(seconds(5), kMaxPendingJobCount - 99), 0);
   EXPECT_EQ(count_ready_tasks({}, kMaxPendingJobCount - 250), 2);

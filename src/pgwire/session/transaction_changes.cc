@@ -41,7 +41,8 @@ class RequestHistory {
 // For the error of a statement that has succeeded before a change began. Its hidden index or trigger may have
 // refused a row that the transaction removes or corrects before the statement of that change.
 bool may_be_caused_by_change(const Error& error) {
-  return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23") || error.sqlstate == sqlstate::kSerializationFailure;
+  return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23") ||
+         error.sqlstate == sqlstate::kSerializationFailure;
 }
 
 uint64_t get_semantics_hash() {
@@ -182,7 +183,8 @@ Task<std::optional<sql::ChangeOptions::Outcome>> Transaction::run_change(sql::Ne
   const sql::BeginChange step{std::move(needed.request), node::generate_random_id(),
                               context_.cancel_key.process_id,
                               state_.loads.empty() && state_.changes.size() == held_count};
-  state_.changes.push_back({id, step.lease_id, context_.resources.database.hold_lease(step.lease_id), step.request});
+  state_.changes.push_back(
+      {id, step.lease_id, context_.resources.database.hold_lease(step.lease_id), step.request});
   std::optional<Error> interruption;
   try {
     const node::WriteOutcome begun = co_await begin_change(step, interrupt);
@@ -199,7 +201,8 @@ Task<std::optional<sql::ChangeOptions::Outcome>> Transaction::run_change(sql::Ne
     const std::optional<Error> failure = co_await wait_for_change(id, interrupt);
     if (!failure) co_return std::nullopt;
     state_.changes.pop_back();
-    // The steps have seen the committed rows and objects, which the transaction may have corrected or created.
+    // The steps have seen the committed rows and objects, which the transaction may have corrected or
+    // created.
     if (needed.has_written_table || failure->sqlstate.starts_with("42")) co_return without_steps;
     co_return sql::ChangeOptions::Outcome{id, failure};
   } catch (const SqlException& exception) {

@@ -75,7 +75,8 @@ StepWait Transaction::make_step_wait() {
   StepWait wait{static_cast<uint32_t>(
       std::min<int64_t>(context_.settings.get_values().lock_timeout.count(), UINT32_MAX))};
   if (const std::shared_ptr<const node::LockFence> fence = context_.locks.make_commit_fence())
-    wait.lock_fence = std::make_shared<const node::LockFence>(node::LockFence{.lease_number = fence->lease_number});
+    wait.lock_fence =
+        std::make_shared<const node::LockFence>(node::LockFence{.lease_number = fence->lease_number});
   return wait;
 }
 
@@ -199,7 +200,8 @@ Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const 
     if (parsed.request_id && error.sqlstate == sqlstate::kRequestIdReused) {
       is_retry = true;
     } else if (sql::is_final_error(error)) {
-      // A request ID records it. In the retry of a block that has committed, the statement gets 22023 instead.
+      // A request ID records it. In the retry of a block that has committed, the statement gets 22023
+      // instead.
       step = sql::PublishLoad{.failure = error};
     } else if (!has_obstacle) {
       throw;
@@ -211,7 +213,8 @@ Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const 
                  ? std::optional(input->compute_command_fingerprint(details))
                  : std::nullopt;
     };
-    const std::optional<sql::Fingerprint> fingerprint = co_await context_.client.await_reader(std::move(compute_fingerprint));
+    const std::optional<sql::Fingerprint> fingerprint =
+        co_await context_.client.await_reader(std::move(compute_fingerprint));
     step = sql::RepeatCopy{fingerprint};
   }
   if (step) {

@@ -11,7 +11,8 @@ inline constexpr const char* kLoadTable = "quorate_internal_loads";
 bool has_internal_table(Connection& connection, const char* name);
 
 // Stops the writes that the loads' locks exclude, by throwing NondeterministicError: 55P03, upon which the
-// master runs the command again once a load has ended, or 40001 if its wait could be a deadlock. Not thread-safe.
+// master runs the command again once a load has ended, or 40001 if its wait could be a deadlock. Not
+// thread-safe.
 class LoadLocks {
  public:
   struct Load {
@@ -49,8 +50,8 @@ class LoadLocks {
   void check_rebuild(const std::string& table);
   // For a schema change that the lock of load `id` on `table` excludes. It throws only if `is_enforced`.
   void report_schema_conflict(LoadId id, const std::string& table);
-  // Of a block on its client's node: the loads whose locks would stop one of its schema changes at its commit,
-  // even if ROLLBACK TO has undone that.
+  // Of a block on its client's node: the loads whose locks would stop one of its schema changes at its
+  // commit, even if ROLLBACK TO has undone that.
   const std::vector<LoadId>& get_violated_ids() const { return violated_ids_; }
   // For a change that `table` of some load excludes.
   [[noreturn]] void throw_conflict(const std::string& table, bool holds_load = false) const;

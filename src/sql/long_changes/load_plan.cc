@@ -166,9 +166,9 @@ void add_definitions(Hasher& hasher, SchemaCache& schema, const TableLock& lock)
   }
 }
 
-// Also covers the table's OID, the root pages, the enums that its triggers and checks use, and the positions of
-// the sequences. Only the transaction that publishes `id` may restart those, since the load has drawn from its
-// states.
+// Also covers the table's OID, the root pages, the enums that its triggers and checks use, and the positions
+// of the sequences. Only the transaction that publishes `id` may restart those, since the load has drawn from
+// its states.
 Digest hash_table_storage(TransactionContext& context, LoadId id, const TableLock& lock) {
   Hasher hasher;
   add_definitions(hasher, context.schema, lock);

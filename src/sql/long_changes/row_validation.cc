@@ -29,7 +29,7 @@ struct Validation {
 
 std::string describe_rule(TransactionContext& context, const RowRule& rule) {
   std::string description = describe_tracked_columns(context, rule.table, rule.columns) +
- describe_named_enums(context.schema, rule.violation);
+                            describe_named_enums(context.schema, rule.violation);
   if (rule.parent.empty() || context.schema.find_table(rule.parent) == nullptr) return description;
   // Without a key, the scan would read the whole parent for each row.
   return fmt::format("{}; {}; {}", description,

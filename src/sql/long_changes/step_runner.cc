@@ -70,7 +70,8 @@ class StepRunner {
     check_other_loads(step);
     // No fork covers the counter, so the steps would go on from the committed one.
     if (definition.lacks_autoincrement_counter() && has_autoincrement_counter(definition.table))
-      throw SqlException(sqlstate::kFeatureNotSupported, "its transaction has restarted an AUTOINCREMENT key");
+      throw SqlException(sqlstate::kFeatureNotSupported,
+                         "its transaction has restarted an AUTOINCREMENT key");
 
     LoadState state{.earlier_ids = step.earlier_ids};
     for (const auto& [table, mode] : definition.locks) {
@@ -221,7 +222,8 @@ class StepRunner {
   }
 
   bool has_autoincrement_counter(const std::string& table) {
-    return !context_.connection.run_query("SELECT 1 FROM sqlite_sequence WHERE name = ?1 COLLATE NOCASE", {table})
+    return !context_.connection
+                .run_query("SELECT 1 FROM sqlite_sequence WHERE name = ?1 COLLATE NOCASE", {table})
                 .empty();
   }
 
@@ -321,8 +323,8 @@ class StepRunner {
                                 bounds);
   }
 
-  // Call outside the forks. A key that is NOT VALID exempts the rows that the table had before the load, which
-  // has no trigger that could change them.
+  // Call outside the forks. A key that is NOT VALID exempts the rows that the table had before the load,
+  // which has no trigger that could change them.
   void check_rows_are_old(const LoadDefinition& definition, std::span<const Row> orphan_keys) {
     const std::string& table = definition.table;
     const std::string query =

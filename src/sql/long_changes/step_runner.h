@@ -8,8 +8,8 @@ namespace quorate::sql {
 // depends on the schema.
 StatementResult run_step(TransactionContext& context, StatementPlan& plan, const Statement& statement);
 
-// Call when the request ID of a `statement` with a step turns out to have a record. Throws 40001 if a load has
-// its rows, since the transaction would publish those with another COPY's, or neither.
+// Call when the request ID of a `statement` with a step turns out to have a record. Throws 40001 if a load
+// has its rows, since the transaction would publish those with another COPY's, or neither.
 void check_repeated_step(TransactionContext& context, const Statement& statement);
 
 }  // namespace quorate::sql

@@ -34,7 +34,8 @@ struct RestartedSequence {
   int64_t offset = 0;
 };
 
-// A RestartedSequence::first_counter. The client's block has no counter for the AUTOINCREMENT key of the table.
+// A RestartedSequence::first_counter. The client's block has no counter for the AUTOINCREMENT key of the
+// table.
 inline constexpr const char* kAutoincrementCounter = "sqlite_sequence";
 
 struct LoadDefinition {
@@ -45,7 +46,8 @@ struct LoadDefinition {
   std::vector<RestartedSequence> restarted_sequences;
 
   bool lacks_autoincrement_counter() const {
-    return std::ranges::count(restarted_sequences, kAutoincrementCounter, &RestartedSequence::first_counter) != 0;
+    return std::ranges::count(restarted_sequences, kAutoincrementCounter,
+                              &RestartedSequence::first_counter) != 0;
   }
 };
 
@@ -85,8 +87,8 @@ struct CheckLoadKeys {
 };
 // Stands for the COPY in its transaction. Statement::copy_data is a digest of the data, for a request ID.
 struct PublishLoad {
-  // 0 for a failure, and for a COPY whose load the next statement has extended. That one publishes the rows of
-  // both, and this one only has its tag and its request ID.
+  // 0 for a failure, and for a COPY whose load the next statement has extended. That one publishes the rows
+  // of both, and this one only has its tag and its request ID.
   LoadId id = 0;
   uint64_t step_count = 0;
   uint64_t row_count = 0;
@@ -143,9 +145,9 @@ struct FreeGarbage {
 // A read. Its result is a PendingChanges.
 struct ListPendingChanges {};
 
-using Step =
-    std::variant<PlanLoad, BeginLoad, LoadRows, CheckLoadKeys, PublishLoad, RenewChange, AbortChange,
-                 FreeGarbage, ListPendingChanges, BeginChange, TakeOverChange, AdvanceChange, FailChange, RepeatCopy>;
+using Step = std::variant<PlanLoad, BeginLoad, LoadRows, CheckLoadKeys, PublishLoad, RenewChange, AbortChange,
+                          FreeGarbage, ListPendingChanges, BeginChange, TakeOverChange, AdvanceChange,
+                          FailChange, RepeatCopy>;
 
 struct LoadProgress {
   uint64_t row_count = 0;  // Of all steps.
@@ -179,7 +181,8 @@ Result decode_step_result(const StatementResult& result) {
   return decode<Result>(std::get<Blob>(result.values.at(0)).bytes);
 }
 
-// Whether it is a step that stands for no COPY. Such a step is short by design, and has no request ID of its own.
+// Whether it is a step that stands for no COPY. Such a step is short by design, and has no request ID of its
+// own.
 inline bool is_intermediate_step(const Statement& statement) {
   return !statement.step.empty() && statement.copy_data.empty();
 }

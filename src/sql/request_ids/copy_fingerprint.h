@@ -1,5 +1,5 @@
-// The fingerprint of a COPY FROM covers its data if it runs as one command, and a digest of the data if it runs
-// in steps. That choice depends on the node's memory and on the transaction, so a retry matches either.
+// The fingerprint of a COPY FROM covers its data if it runs as one command, and a digest of the data if it
+// runs in steps. That choice depends on the node's memory and on the transaction, so a retry matches either.
 #pragma once
 
 #include "dialect/syntax/statement.h"

@@ -95,7 +95,8 @@ std::string replace_added_columns(TransactionContext& context, const std::string
 }
 
 // Returns nullopt if no build in steps gives the entries of `index`.
-std::optional<ChangeRequest> make_request(TransactionContext& context, const std::string& index, bool is_rebuild) {
+std::optional<ChangeRequest> make_request(TransactionContext& context, const std::string& index,
+                                          bool is_rebuild) {
   Connection& connection = context.connection;
   const Row row =
       connection
@@ -116,8 +117,7 @@ std::optional<ChangeRequest> make_request(TransactionContext& context, const std
   // A hidden unique index checks each row at once. The existing index checks such a key later, and suffices.
   const bool is_unique = !is_rebuild || !key->is_deferrable;
   return make_index_request(
-      context, table, split_stored_name(context.schema, table).get_sibling_name(key->name),
-      is_unique,
+      context, table, split_stored_name(context.schema, table).get_sibling_name(key->name), is_unique,
       replace_added_columns(context, table, index, format_constraint_body(connection, index, *key)));
 }
 
