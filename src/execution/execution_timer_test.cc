@@ -5,7 +5,7 @@
 #include <latch>
 #include <thread>
 
-#include "base/cpu/cpu_plan.h"
+#include "base/cpu/cpu_assignment.h"
 #include "execution/worker_pool.h"
 
 namespace quorate::execution {
@@ -46,11 +46,12 @@ TEST(ExecutionTimerTest, LeavesOutTheTurnsOfOtherTasks) {
     finished.count_down();
     return true;
   };
-  WorkerPool pool({.thread_name = "test",
-                   .max_thread_count = static_cast<size_t>(task_count),
-                   .concurrency = 1,
-                   .run_task = run_task,
-                   .get_ready_count = [&] { return static_cast<size_t>(std::max(unstarted_count.load(), 0)); }});
+  WorkerPool pool(
+      {.thread_name = "test",
+       .max_thread_count = static_cast<size_t>(task_count),
+       .concurrency = 1,
+       .run_task = run_task,
+       .get_ready_count = [&] { return static_cast<size_t>(std::max(unstarted_count.load(), 0)); }});
   pool.wake_workers();
   finished.wait();
   EXPECT_LT(measured_total, elapsed_total * 3 / 4);
