@@ -8,7 +8,8 @@ from support.postgres import PROGRAM_DIRECTORY
 from support.sql import expect_sqlstate
 
 HOLDS = """
-    CREATE TABLE tenants (id INT PRIMARY KEY, name TEXT); INSERT INTO tenants VALUES (1, 'first'), (2, 'second');
+    CREATE TABLE tenants (id INT PRIMARY KEY, name TEXT);
+    INSERT INTO tenants VALUES (1, 'first'), (2, 'second');
     CREATE TABLE holds (id INT PRIMARY KEY, tenant_id INT NOT NULL, amount INT);
     CREATE TABLE payments (tenant_name TEXT, hold_id INT)"""
 WIDER_KEY = ["ALTER TABLE holds DROP CONSTRAINT holds_pkey, ADD PRIMARY KEY (tenant_id, id)"]
@@ -24,7 +25,8 @@ def node(start_cluster):
 def copy_database(node, start_cluster):
     target = start_cluster("--layout", "1").nodes[0]
     dump = subprocess.check_output([PROGRAM_DIRECTORY / "pg_dump", node.connection_string])
-    subprocess.run(["psql", "--quiet", "--set=ON_ERROR_STOP=1", target.connection_string], input=dump, check=True)
+    subprocess.run(["psql", "--quiet", "--set=ON_ERROR_STOP=1", target.connection_string],
+                   input=dump, check=True)
     return target
 
 
@@ -32,8 +34,8 @@ def copy_database(node, start_cluster):
 @pytest.mark.parametrize("body, expected_rows", [
     ("DELETE FROM holds USING tenants WHERE tenants.id = tenant_id AND name = new.tenant_name "
      "AND holds.id = new.hold_id", [(7, 2, 0)]),
-    ("INSERT INTO holds VALUES (new.hold_id, 1, 5) ON CONFLICT ON CONSTRAINT holds_pkey DO UPDATE SET amount = 5",
-     [(7, 1, 5), (7, 2, 0)])])
+    ("INSERT INTO holds VALUES (new.hold_id, 1, 5) ON CONFLICT ON CONSTRAINT holds_pkey "
+     "DO UPDATE SET amount = 5", [(7, 1, 5), (7, 2, 0)])])
 def test_trigger_follows_a_new_primary_key(node, changes, body, expected_rows):
     node.query(f"{HOLDS}; CREATE TRIGGER settle AFTER INSERT ON payments BEGIN {body}; END")
     for change in changes:
@@ -75,11 +77,13 @@ def test_dump_keeps_bound_bodies_and_sqlite_collations(node, start_cluster):
         CREATE FUNCTION double_rate() RETURNS INT LANGUAGE sql BEGIN ATOMIC SELECT 2 * get_rate(); END;
         CREATE FUNCTION list_rates() RETURNS SETOF INT LANGUAGE sql AS 'SELECT percent FROM public.rates';
         CREATE VIEW all_rates AS SELECT * FROM public.list_rates() list_rates(percent);
-        CREATE TABLE accounts (email TEXT COLLATE NOCASE UNIQUE); INSERT INTO accounts VALUES ('a@example.com')""")
+        CREATE TABLE accounts (email TEXT COLLATE NOCASE UNIQUE);
+        INSERT INTO accounts VALUES ('a@example.com')""")
     target = copy_database(node, start_cluster)
     assert target.query("TABLE all_rates") == [(20,)]
     with target.connect() as connection:
-        connection.execute("SET search_path = tenant, public; CREATE TABLE copied (LIKE accounts INCLUDING ALL)")
+        connection.execute("SET search_path = tenant, public")
+        connection.execute("CREATE TABLE copied (LIKE accounts INCLUDING ALL)")
         assert connection.execute("SELECT get_rate(), double_rate()").fetchall() == [(20, 40)]
         for table in ("accounts", "copied"):
             with expect_sqlstate("23505"):

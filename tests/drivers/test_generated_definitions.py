@@ -1,7 +1,7 @@
 """After random renames and new columns, a database and its dump answer as a fresh one does.
 
-The changes reuse names, so that a definition which binds a name again finds another table or column. A replaced
-function and DROP NOT NULL then make the server translate each definition again from its source.
+The changes reuse names, so that a definition which binds a name again finds another table or column. A
+replaced function and DROP NOT NULL then make the server translate each definition again from its source.
 """
 
 import random
@@ -17,7 +17,8 @@ TABLES = """
     CREATE TYPE status AS ENUM ('open', 'paid');
     CREATE FUNCTION bump(n BIGINT) RETURNS BIGINT LANGUAGE sql IMMUTABLE RETURN n + {increment};
     CREATE TABLE t (id INT PRIMARY KEY, day INT NOT NULL CHECK (day * INTERVAL '1' DAY < INTERVAL '99' DAY),
-                    time TIMESTAMPTZ, status status DEFAULT CASE WHEN 1 > 2 THEN 'open'::public.status ELSE 'paid' END);
+                    time TIMESTAMPTZ,
+                    status status DEFAULT CASE WHEN 1 > 2 THEN 'open'::public.status ELSE 'paid' END);
     CREATE UNIQUE INDEX ON t (((time AT TIME ZONE 'UTC')::date)) WHERE t.status = CAST('paid' AS status);
     CREATE TABLE u (id INT, rows INT NOT NULL, day INT);
     CREATE TABLE log (first BIGINT, second BIGINT);
@@ -45,6 +46,7 @@ TRIGGER = """
         INSERT INTO log (first, second) SELECT bump(new.day), rows FROM u WHERE day = old.day;
         UPDATE u SET rows = u.rows + 1 WHERE u.id = new.id;
     END"""
+TABLE_NAMES = {"t", "u", "other", "s", "x"}
 NAMES = ["id", "day", "time", "status", "rows", "first", "a", "n"]
 
 
@@ -66,13 +68,13 @@ def generate_changes(generator):
             changes.append(f"{prefix} ADD {free_name} INT DEFAULT 77")
             columns[table].append(free_name)
         elif action == "move":
-            tables[table] = generator.choice(sorted({"t", "u", "other", "s", "x"} - set(tables.values())))
+            tables[table] = generator.choice(sorted(TABLE_NAMES - set(tables.values())))
             changes.append(f"{prefix} RENAME TO {tables[table]}")
         elif len(columns[table]) > len(COLUMNS[table]):
             changes.append(f"{prefix} DROP {columns[table].pop()}")
     changes += ["ALTER TYPE status RENAME TO state", "CREATE TYPE status AS ENUM ('other')",
                 "ALTER TYPE state RENAME VALUE 'open' TO 'sent'", "ALTER TYPE state ADD VALUE 'open'",
-                "CREATE OR REPLACE FUNCTION bump(n BIGINT) RETURNS BIGINT LANGUAGE sql IMMUTABLE RETURN n + 1000",
+                "CREATE OR REPLACE FUNCTION bump(n BIGINT) RETURNS BIGINT LANGUAGE sql RETURN n + 1000",
                 f"ALTER TABLE {tables['t']} ALTER {columns['t'][1]} DROP NOT NULL",
                 f"ALTER TABLE {tables['u']} ALTER {columns['u'][1]} DROP NOT NULL"]
     return changes, tables, columns
@@ -87,7 +89,7 @@ def create_database(connection, increment):
 
 
 def read_rows(connection, query):
-    return sorted(str([str(value).replace("sent", "open") for value in row]) for row in connection.execute(query))
+    return sorted(" ".join(map(str, row)).replace("sent", "open") for row in connection.execute(query))
 
 
 def read_views(connection, count):
@@ -99,7 +101,8 @@ def run_writes(connection, tables, columns):
     with connection.transaction(force_rollback=True):
         connection.execute(f"UPDATE {tables['t']} SET {t_day} = 30")
         return [read_rows(connection, query) for query in (
-            f"INSERT INTO {tables['t']} ({t_id}, {t_day}, {t_time}) VALUES (3, 1, '2026-01-01 05:00Z'), (4, 1, NULL) "
+            f"INSERT INTO {tables['t']} ({t_id}, {t_day}, {t_time}) "
+            "VALUES (3, 1, '2026-01-01 05:00Z'), (4, 1, NULL) "
             f"ON CONFLICT DO NOTHING RETURNING {t_id}, {t_status}",
             f"SELECT {', '.join(columns['log'][:2])} FROM {tables['log']}",
             f"SELECT {', '.join(columns['u'][:3])} FROM {tables['u']}")]
@@ -120,7 +123,7 @@ def test_changed_and_dumped_database_equals_a_fresh_one(start_cluster, postgres_
             assert read_views(connection, len(VIEWS) + 1) == expected_views, changes
             assert run_writes(connection, tables, columns) == expected_writes, changes
             connection.execute(f"DROP VIEW v{len(VIEWS)}; DROP TRIGGER book")
-            dump = subprocess.check_output([PROGRAM_DIRECTORY / "pg_dump", "--no-owner", node.connection_string])
+            dump = subprocess.check_output([PROGRAM_DIRECTORY / "pg_dump", "-O", node.connection_string])
             target = postgres_database if seed % 2 else other_node.connection_string
             with psycopg.connect(target, autocommit=True) as copy:
                 copy.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public; SET TIME ZONE 'UTC'")
