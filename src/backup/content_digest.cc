@@ -7,6 +7,8 @@
 #include "backup/interruption.h"
 #include "backup/sqlite_database.h"
 #include "dialect/syntax/statement.h"
+#include "sql/long_changes/garbage.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::backup {
 namespace {
@@ -14,11 +16,16 @@ namespace {
 using node::PartHasher;
 using PartHashers = std::map<std::string, PartHasher>;
 
+// The rows of these tables differ between page layouts.
+bool holds_page_numbers(const std::string& table) {
+  return table == sql::kGarbageTable || table.starts_with(fmt::format("{}load_", sql::kInternalPrefix));
+}
+
 void hash_tables(const SqliteDatabase& database, PartHashers& parts) {
   for (const SchemaEntry& entry : database.list_schema()) {
     const std::string table = sql::quote_identifier(entry.table_name);
     parts["definition of " + table].add_item(entry);
-    if (entry.type != "table") continue;
+    if (entry.type != "table" || holds_page_numbers(entry.name)) continue;
     PartHasher& rows = parts["table " + table];
     TableColumns columns = database.list_writable_columns(entry.name);
     std::ranges::copy(database.list_generated_columns(entry.name).names, std::back_inserter(columns.names));
@@ -50,6 +57,7 @@ void list_part_differences(const std::string& part, const NodesByVersion& versio
 ContentDigest compute_content_digest(const std::filesystem::path& state_directory,
                                      const storage::RecordStore& records, int64_t request_horizon_ms) {
   const SqliteDatabase database = open_checkpoint(state_directory);
+  database.register_enum_collations();
   if (const auto damage = database.find_damage(/*checks_indexes=*/true))
     throw CorruptionError(fmt::format("its database is inconsistent: {}; REINDEX repairs an index", *damage));
   PartHashers parts;

@@ -3,10 +3,12 @@
 #include <fmt/ranges.h>
 
 #include "backup/progress.h"
+#include "dialect/catalog/label_order.h"
 #include "dialect/syntax/statement.h"
 #include "execution/replica.h"
 #include "sql/long_changes/load_store.h"
 #include "sql/schema/schema_cache.h"
+#include "sqlite/authorizer.h"
 #include "sqlite/dialect_binding.h"
 #include "sqlite/sqlite_value.h"
 
@@ -52,6 +54,14 @@ std::optional<std::string> run_integrity_check(const SqliteDatabase& database, b
     if (!error.is_corruption()) throw;
     return error.what();
   }
+}
+
+using EnumCollation = std::pair<sql::EnumType, sql::Type>;
+
+int compare_enum_values(void* collation, int left_size, const void* left, int right_size, const void* right) {
+  const auto& [labels, type] = *static_cast<const EnumCollation*>(collation);
+  return sql::compare_labels(labels, type, {static_cast<const char*>(left), static_cast<size_t>(left_size)},
+                             {static_cast<const char*>(right), static_cast<size_t>(right_size)});
 }
 
 }  // namespace
@@ -109,6 +119,27 @@ std::vector<sql::Row> SqliteDatabase::run_query(std::string_view text) const {
 
 void SqliteDatabase::register_dialect_functions() const {
   check_result(handle_.get(), sql::bind_dialect(handle_.get(), nullptr));
+}
+
+void SqliteDatabase::register_enum_collations() const {
+  const std::string catalog = fmt::format("{}catalog", sql::kInternalPrefix);
+  if (run_query("SELECT 1 FROM sqlite_schema WHERE name = " + quote_literal(catalog)).empty()) return;
+  std::map<sql::Type, sql::EnumType> enums;
+  for (const sql::Row& row :
+       run_query(fmt::format("SELECT parent_oid, name, number FROM {} WHERE kind = '{}'", catalog,
+                             static_cast<char>(sql::ObjectKind::kLabel))))
+    enums[static_cast<sql::Type>(std::get<int64_t>(row[0]))].positions[get_text(row[1])] =
+        std::get<int64_t>(row[2]);
+  for (const auto& [enum_type, labels] : enums) {
+    for (const sql::Type type : {enum_type, sql::get_array_type(enum_type)}) {
+      auto collation = std::make_unique<EnumCollation>(labels, type);
+      check_result(handle_.get(),
+                   sqlite3_create_collation_v2(
+                       handle_.get(), sql::format_enum_name(type).c_str(), SQLITE_UTF8, collation.get(),
+                       compare_enum_values, [](void* owned) { delete static_cast<EnumCollation*>(owned); }));
+      std::ignore = collation.release();
+    }
+  }
 }
 
 std::vector<unsigned char> SqliteDatabase::read_page(uint32_t page_number) const {

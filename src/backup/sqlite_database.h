@@ -62,6 +62,8 @@ class SqliteDatabase {
   std::vector<sql::Row> run_query(std::string_view text) const;
   // Adds the deterministic functions that Quorate's stored definitions call.
   void register_dialect_functions() const;
+  // Adds the collations of the enums in a node's database.
+  void register_enum_collations() const;
 
   // Reads a page of a node's database file. The result is empty if the VFS refuses it.
   std::vector<unsigned char> read_page(uint32_t page_number) const;

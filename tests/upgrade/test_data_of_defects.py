@@ -7,7 +7,8 @@ import pytest
 from support.sql import expect_sqlstate, make_series
 from support.upgrade_database import LAST_UPGRADE_PROGRAM
 
-needs_earlier_server = pytest.mark.skipif(not LAST_UPGRADE_PROGRAM.exists(), reason="needs the upgrade program")
+needs_earlier_server = pytest.mark.skipif(not LAST_UPGRADE_PROGRAM.exists(),
+                                          reason="needs the upgrade program")
 
 
 @pytest.fixture

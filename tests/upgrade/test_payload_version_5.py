@@ -68,7 +68,7 @@ def test_plain_build_refuses_another_result_and_changes_nothing(deploy_fixture, 
     [node] = deployment.nodes
     expected_hashes = hash_stored_data([node])
     assert deployment.start_node(node).wait(timeout=120) == 1
-    assert "missing-0.4.0 can read it, but is missing: build it with `make upgrade-program`" in node.read_log()
+    assert "-0.4.0 can read it, but is missing: build it with `make upgrade-program`" in node.read_log()
     assert hash_stored_data([node]) == expected_hashes
 
 

@@ -131,3 +131,23 @@ def test_restored_build_of_an_index_is_continued_only_with_the_same_libraries(
     restored.query(statement)
     assert restored.query("SELECT x FROM angles INDEXED BY by_cosine WHERE cos(x) >= 0.5 ORDER BY x") == (
         [(1,), (2,), (3,)] if has_other_mpfr else [(1,)])
+
+
+@pytest.mark.parametrize("condition", ["", "WHERE x > 0"])
+def test_unique_index_whose_keys_become_equal_misses_no_row(deploy, replace_mpfr, condition):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    definition = f"CREATE UNIQUE INDEX by_cosine ON angles (cos(x)) {condition}"
+    node.query(f"CREATE TABLE angles (x FLOAT); {definition}; INSERT INTO angles VALUES (1), (2)")
+    deployment.stop_node(node)
+    replace_mpfr()
+    deployment.start_nodes()
+    assert 'index "by_cosine" of table "angles" cannot be rebuilt' in node.read_log()
+    query = "SELECT x FROM angles WHERE cos(x) = 0.5 AND x > 0 ORDER BY x"
+    assert node.query(query) == [(1,), (2,)]
+    with expect_sqlstate("23505"):
+        node.query("INSERT INTO angles VALUES (3)")
+    node.query(f"DELETE FROM angles WHERE x = 2; DROP INDEX by_cosine; {definition}")
+    assert node.query(query) == [(1,)]
+    deployment.run_command("verify")

@@ -141,6 +141,9 @@ void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCu
   if (store.find_child(type.oid, kLabel, new_label)) throw_duplicate_label(new_label);
   label->name = new_label;
   store.update_entry(*label);
+  // An index may compare the labels by order, so the old name keeps its position until no row has it.
+  const CatalogEntry old_name =
+      store.add_entry({.kind = kLabel, .parent_oid = type.oid, .name = old_label, .number = label->number});
   context.schema.clear();
   const auto enum_type = static_cast<Type>(type.oid);
   const auto has_label = [&](const std::string& sql) {
@@ -174,6 +177,8 @@ void rename_label(TransactionContext& context, const CatalogEntry& type, TokenCu
         set_column_default(context, table, column.name, quote_literal(new_label));
     }
   }
+  store.remove_entry(old_name);
+  context.schema.clear();
   // The type of any other literal is not known here.
   for (const SchemaObject& object : context.schema.list_objects()) {
     const bool may_use_type = std::ranges::count(table_names, object.table_name) != 0 ||
