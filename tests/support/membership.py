@@ -23,6 +23,11 @@ def allow_single_site(deployment: Deployment) -> None:
     deployment.config_file.write_text(text.replace("allow_single_site = false", "allow_single_site = true"))
 
 
+def trust_disks_after_outage(deployment: Deployment) -> None:
+    text = deployment.config_file.read_text()
+    deployment.config_file.write_text(f"trust_disks_after_outage = true\n{text}")
+
+
 def restart_followers_after_removal(deployment: Deployment) -> list[Node]:
     """Starts deployment, and removes its last node, which stays in the file. Returns the followers."""
     allow_single_site(deployment)
@@ -56,6 +61,22 @@ def replace_machine(deployment: Deployment, node: Node) -> None:
     deployment.kill_node(node)
     marker.unlink()
     shutil.rmtree(node.data_directory)
+
+
+def save_volume(deployment: Deployment, node: Node, image: Path) -> Path:
+    """Restarts the running node, and copies its data directory to image in between."""
+    deployment.stop_node(node)
+    shutil.copytree(node.data_directory, image)
+    deployment.start_node(node)
+    return image
+
+
+def roll_back_volume(deployment: Deployment, node: Node, image: Path) -> None:
+    """Kills node, and moves image in place of its data directory. A volume keeps its inode numbers."""
+    deployment.kill_node(node)
+    (node.data_directory / "lock").replace(image / "lock")
+    shutil.rmtree(node.data_directory)
+    image.rename(node.data_directory)
 
 
 def add_nodes(deployment: Deployment, addition: Deployment) -> None:
