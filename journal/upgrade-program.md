@@ -19,6 +19,20 @@ exact rules. Without it, the server converts those entries and compares their di
 
 What stays in the engine is what stored data needs: the functions that old definitions call, and the fingerprints of old request IDs.
 
-To correct the program, commit on top of 86f9241, merge that commit with `-s ours`, and change `UPGRADE_COMMIT` in the `Makefile`.
+To correct a program, commit on top of it, merge that commit with `-s ours`, and change its `UPGRADE_COMMIT` in the `Makefile`.
 
 The search for a typing of values beside `fail` went too. It translated a statement up to twice for each such call, only so that programs of 2843095 could use an integer as a condition.
+
+## A second program, for 0.4.0
+
+The corrections of 0.5.0 change the results, recorded inputs and encodings of logged commands. Some of those commands were wrong but acknowledged, and later ones depend on their effects.
+
+| option | verdict |
+| --- | --- |
+| Replay with the new engine, and compare digests | It refuses every log that has a corrected command. It stays, for builds without the programs. |
+| Accept other results | Rows would differ from what clients have read. |
+| Keep each old behavior behind a switch | That is what the first program removed. |
+| Let a frozen 0.4.0 run the first program, and call only that | The data of 0.2.0 would need both, and rebuild its indexes twice. Both also lock the same directory. |
+| Let the server run either program, by each batch's version | Chosen. An archive that spans two upgrades passes from the first program to the second, and then to the engine. |
+
+`quorate-upgrade-0.4.0` is the commit 90ab804c: the release, `upgrade-state`, and [one fix](bugs/executor-history.md), without which 0.4.0 cannot replay some of its own logs. Its protocol is the first program's.

@@ -55,7 +55,7 @@ std::optional<CopyResult> copy_source(ClusterClient& cluster, const Source& sour
 
 // Returns nullopt for a backup of an earlier release, whose pages no node has.
 std::optional<DeltaBase> read_delta_base(const fs::path& base_directory) {
-  const std::optional<ChainLink> link = read_manifest(base_directory).link;
+  const std::optional<ChainLink> link = read_manifest_alone(base_directory).link;
   if (!link) return std::nullopt;
   return DeltaBase{.checkpoint = link->checkpoint, .needs_all_records = link->has_legacy_requests};
 }

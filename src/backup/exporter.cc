@@ -10,7 +10,9 @@
 #include "backup/progress.h"
 #include "backup/table_scan.h"
 #include "base/limits.h"
+#include "dialect/catalog/materialized_views.h"
 #include "dialect/resolve/view_summary.h"
+#include "dialect/syntax/search_path.h"
 #include "dialect/syntax/statement.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
@@ -33,16 +35,23 @@ class Exporter {
     output_.run_query("PRAGMA journal_mode = MEMORY");  // New pages are not journaled.
     output_.run_query("PRAGMA synchronous = OFF");
     output_.run_query(fmt::format("PRAGMA application_id = {}", kExportApplicationId));
-    output_.run_query(
-        "PRAGMA ignore_check_constraints = ON");  // The rows passed them when they were written.
     std::vector<SchemaEntry> schema = source_.list_schema();
     std::erase_if(schema, [](const SchemaEntry& entry) {
-      return entry.name.starts_with(sql::kInternalPrefix) || entry.name.starts_with("sqlite_");
+      return entry.name.starts_with(sql::kInternalPrefix) || entry.name.starts_with("sqlite_") ||
+             sql::is_temporary_name(entry.table_name) ||
+             (entry.type == "view" && entry.name.ends_with(sql::kMaterializedQuerySuffix));
     });
+    const auto computes_floats = [](const SchemaEntry& entry) {
+      return remove_error_checks(entry.sql, /*keeps_float_calls=*/true) != remove_error_checks(entry.sql);
+    };
+    const bool keeps_float_calls =
+        std::ranges::any_of(schema, computes_floats) &&
+        std::ranges::any_of(schema, [&](const SchemaEntry& entry) { return may_have_nan(entry); });
     for (SchemaEntry& entry : schema) {
       if (entry.type == "table") entry.sql = remove_dropped_columns(entry.sql);
       if (entry.type == "table" || entry.type == "index") entry.sql = remove_key_options(entry.sql);
-      entry.sql = remove_error_checks(entry.type == "index" ? remove_key_collations(entry.sql) : entry.sql);
+      entry.sql = remove_error_checks(entry.type == "index" ? remove_key_collations(entry.sql) : entry.sql,
+                                      keeps_float_calls);
     }
     find_replaced_views(schema);
     for (const SchemaEntry& entry : schema) {
@@ -72,6 +81,26 @@ class Exporter {
       if (error.is_corruption()) damaged_tables_.insert(name);
       output_.run_query("ROLLBACK");
       return fmt::format("of this error: {}", error.what());
+    }
+  }
+
+  // A floating-point column stores NaN as text.
+  bool may_have_nan(const SchemaEntry& table) const {
+    if (table.type != "table") return false;
+    const TableColumns columns = source_.list_writable_columns(table.name);
+    std::vector<std::string> names;
+    for (size_t index = 0; index < columns.types.size(); ++index) {
+      if (sql::is_float_type(columns.types[index].type)) names.push_back(columns.names[index]);
+    }
+    try {
+      return !names.empty() &&
+             !source_
+                  .run_query(fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE 'NaN' IN ({}) LIMIT 1",
+                                         quote_identifier(table.name), sql::quote_identifiers(names)))
+                  .empty();
+    } catch (const SqliteError& error) {
+      if (!error.is_corruption()) throw;
+      return true;
     }
   }
 
@@ -139,14 +168,20 @@ class Exporter {
       report_step(
           "note: table {} loses the DEFAULT, CHECK or GENERATED clauses that need Quorate's functions", name);
     }
+    const auto try_definition = [&](const std::string& text) {
+      return try_transaction(table.name, [&] { create_and_fill_table(table.name, text); });
+    };
+    const std::optional<std::string> error = try_definition(definition);
+    if (!error) return;
+    // Older rows may violate a check that is NOT VALID.
+    if (const std::string unchecked = make_plain_table_definition(definition, /*keeps_checks=*/false);
+        unchecked != definition && !try_definition(unchecked))
+      return report_step("note: table {} loses its checks, because {}", name, *error);
     // An inconsistent unique index may have let in duplicates.
-    if (const auto error =
-            try_transaction(table.name, [&] { create_and_fill_table(table.name, definition); })) {
-      report_step("note: table {} loses its types, constraints and generated columns, because {}", name,
-                  *error);
-      if (const auto last_error = try_transaction(table.name, [&] { export_untyped_rows(table); }))
-        throw std::runtime_error(fmt::format("cannot export table {}, because {}", name, *last_error));
-    }
+    report_step("note: table {} loses its types, constraints and generated columns, because {}", name,
+                *error);
+    if (const auto last_error = try_transaction(table.name, [&] { export_untyped_rows(table); }))
+      throw std::runtime_error(fmt::format("cannot export table {}, because {}", name, *last_error));
   }
 
   // Returns why only a node can evaluate `view`, if that is so.

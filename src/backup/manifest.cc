@@ -104,7 +104,7 @@ Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::p
   manifest.link = {checkpoint, storage::read_closed_store(directory / execution::kRecordsDirectoryName)
                                    .manifest.legacy_cursor.has_value()};
   if (is_incremental) {
-    const Manifest base = read_manifest(base_directory);
+    const Manifest base = read_manifest_alone(base_directory);
     manifest.link->base = {base.compute_hash(), base.position, fs::relative(base_directory, directory)};
     storage::verify_page_delta(file_system, directory / pages_name);
   } else {
@@ -146,7 +146,7 @@ Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const
   return manifest;
 }
 
-Manifest read_manifest(const fs::path& directory) {
+Manifest read_manifest_alone(const fs::path& directory) {
   if (fs::is_regular_file(directory)) {
     throw StorageError(
         fmt::format("{} is a file, not a backup directory; `quorate import` makes a backup of a SQLite file",
@@ -157,7 +157,11 @@ Manifest read_manifest(const fs::path& directory) {
   }
   VersionedContents stored = read_input_with_semantics(directory / kManifestName, kBackupFormatVersion);
   if (stored.version < kFirstLinkedVersion) encode_to(stored.contents, std::optional<ChainLink>());
-  auto manifest = decode<Manifest>(stored.contents);
+  return decode<Manifest>(stored.contents);
+}
+
+Manifest read_manifest(const fs::path& directory) {
+  Manifest manifest = read_manifest_alone(directory);
   for (const BackupFile& file : manifest.files) {
     if (!is_valid_file_path(file.path)) {
       throw CorruptionError(

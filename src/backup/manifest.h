@@ -58,6 +58,8 @@ Manifest write_backup(const std::filesystem::path& directory,
 
 // Throws StorageError if `directory` is not a complete backup in a format that this release reads.
 Manifest read_manifest(const std::filesystem::path& directory);
+// Likewise, but the backup's other files need not be present.
+Manifest read_manifest_alone(const std::filesystem::path& directory);
 
 // Throws CorruptionError if a file differs from its entry in `manifest`. With `copy_directory`, also copies
 // the bytes that it checks there, durably.

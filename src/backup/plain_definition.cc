@@ -1,5 +1,6 @@
 #include "backup/plain_definition.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -58,11 +59,38 @@ bool is_redefined_call(const TokenCursor& cursor, uint32_t index) {
          (name.is_any({"substr", "substring"}) && !has_positive_bounds(cursor, index + 1));
 }
 
+// Whether the ORDER at `index` is among the arguments of a call, rather than in a query or a window.
+bool is_order_of_aggregate(const TokenCursor& cursor, uint32_t index) {
+  for (int depth = 1; index-- > 1;) {
+    depth += cursor.get_token(index).is(")") ? 1 : cursor.get_token(index).is("(") ? -1 : 0;
+    if (depth == 0) {
+      return !cursor.get_token(index - 1).is_any({"OVER", "AS"}) &&
+             !cursor.get_token(index + 1).is_any({"SELECT", "WITH", "VALUES"});
+    }
+  }
+  return false;
+}
+
+// Unknown syntax in one definition would make the whole file unreadable for SQLite 3.40, which Debian 12 has.
+bool needs_recent_sqlite(const TokenCursor& cursor, uint32_t index) {
+  const Token& token = cursor.get_token(index);
+  const Token& next = cursor.get_token(index + 1);
+  if (token.is("ORDER") && next.is("BY")) return is_order_of_aggregate(cursor, index);
+  if (token.text.find('_') != std::string_view::npos &&
+      (absl::ascii_isdigit(token.text[0]) || token.text[0] == '.'))
+    return true;  // A number with separators.
+  return next.is("(") &&
+         (sql::to_lower(token.text).starts_with("jsonb") ||
+          token.is_any({"concat", "concat_ws", "if", "json_error_position", "json_pretty", "octet_length",
+                        "string_agg", "timediff", "unhex", "unistr", "unistr_quote"}));
+}
+
 bool is_plain_range(const TokenCursor& cursor, TokenRange range, bool accepts_redefined_calls = false) {
   for (uint32_t index = range.begin; index < range.end; ++index) {
     const Token& token = cursor.get_token(index);
     if (token.is(sql::kJobView) || (cursor.get_token(index + 1).is("(") && is_node_function(token)))
       return false;
+    if (needs_recent_sqlite(cursor, index)) return false;
     if (!accepts_redefined_calls && is_redefined_call(cursor, index)) return false;
     if (token.is("COLLATE") && cursor.get_token(index + 1).text.starts_with("quorate_")) return false;
   }
@@ -103,14 +131,16 @@ std::optional<std::string_view> find_unchecked_form(std::string_view function_na
 }
 
 // Returns the text of `range`, which has balanced parentheses, with its calls in their unchecked forms.
-std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
+std::string render_unchecked(TokenCursor& cursor, TokenRange range, bool keeps_float_calls) {
   std::string text;
   std::string_view rest = cursor.get_text(range);
   for (uint32_t index = range.begin; index < range.end; ++index) {
     const Token& name = cursor.get_token(index);
     const std::optional<std::string_view> form = find_unchecked_form(name.text);
     if (!form || !cursor.get_token(index + 1).is("(")) continue;
-    if (cursor.get_token(index + 2).is_any({"'Infinity'", "'-Infinity'"}) && name.is("quorate_float"))
+    if (keeps_float_calls && name.text.starts_with("quorate_float")) continue;
+    if (cursor.get_token(index + 2).is_any({"'Infinity'", "'-Infinity'", "'NaN'"}) &&
+        name.is("quorate_float"))
       continue;  // SQLite casts these to 0.
     std::vector<std::string> arguments;
     for (++index; !cursor.get_token(index).is(")") && index < range.end;) {
@@ -123,7 +153,7 @@ std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
         }
       }
       const TokenRange argument = cursor.get_range_from(index + 1);
-      arguments.push_back(render_unchecked(cursor, argument));
+      arguments.push_back(render_unchecked(cursor, argument, keeps_float_calls));
       index = argument.end;
     }
     arguments.resize(2);
@@ -132,6 +162,23 @@ std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
     rest = {cursor.get_token(index).text.end(), rest.end()};
   }
   return text.append(rest);
+}
+
+// Only a node's SQLite passes NaN through these functions, and through the product that negates a float. So
+// they get names of Quorate's. See patches/sqlite/text-nan-in-arithmetic.patch.
+std::string rename_float_operations(std::string_view text) {
+  const TokenCursor cursor(text);
+  std::vector<sql::TextEdit> edits;
+  for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    if (token.text == "1.0" && cursor.get_token(index - 1).is("-") && cursor.get_token(index - 2).is("*")) {
+      edits.push_back({{index, index + 1}, "quorate_float(1.0)"});
+    } else if (cursor.get_token(index + 1).is("(") &&
+               token.is_any({"abs", "atan", "atan2", "ceil", "ceiling", "degrees", "floor", "radians", "trunc"})) {
+      edits.push_back({{index, index + 1}, fmt::format("quorate_float_{}", token.text)});
+    }
+  }
+  return sql::apply_text_edits(cursor, edits);
 }
 
 bool is_at_own_collation(const TokenCursor& cursor, uint32_t index) {
@@ -158,9 +205,10 @@ bool accept_expression_clause(TokenCursor& cursor) {
 
 }  // namespace
 
-std::string remove_error_checks(std::string_view text) {
+std::string remove_error_checks(std::string_view text, bool keeps_float_calls) {
   TokenCursor cursor(text);
-  return render_unchecked(cursor, {0, cursor.get_token_count()});
+  const std::string unchecked = render_unchecked(cursor, {0, cursor.get_token_count()}, keeps_float_calls);
+  return keeps_float_calls ? rename_float_operations(unchecked) : unchecked;
 }
 
 bool is_plain_sql(std::string_view text) {
@@ -173,7 +221,7 @@ bool can_run_in_sqlite(std::string_view text) {
   return is_plain_range(cursor, {0, cursor.get_token_count()}, /*accepts_redefined_calls=*/true);
 }
 
-std::string make_plain_table_definition(std::string_view text) {
+std::string make_plain_table_definition(std::string_view text, bool keeps_checks) {
   TokenCursor cursor(text);
   const auto get_end_offset = [&](uint32_t index) {
     return cursor.get_offset(cursor.get_token(index)) + cursor.get_token(index).text.size();
@@ -186,7 +234,9 @@ std::string make_plain_table_definition(std::string_view text) {
       cursor.read_token();
       continue;
     }
-    if (is_plain_range(cursor, cursor.get_range_from(begin))) continue;
+    const bool is_check =
+        cursor.get_token(begin + (cursor.get_token(begin).is("CONSTRAINT") ? 2 : 0)).is("CHECK");
+    if ((keeps_checks || !is_check) && is_plain_range(cursor, cursor.get_range_from(begin))) continue;
     definition += text.substr(copied_bytes, get_end_offset(begin - 1) - copied_bytes);
     copied_bytes = get_end_offset(cursor.get_index() - 1);
     // A table constraint goes with its comma.

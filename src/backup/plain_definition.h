@@ -6,18 +6,19 @@
 
 namespace quorate::backup {
 
-// Replaces each call that only adds error checks to an operation of SQLite's with that operation.
-std::string remove_error_checks(std::string_view text);
+// Replaces each call that only adds error checks to an operation of SQLite's with that operation. With
+// `keeps_float_calls`, all floating-point arithmetic needs a node instead: SQLite would read a stored NaN as 0.
+std::string remove_error_checks(std::string_view text, bool keeps_float_calls = false);
 
-// Whether plain SQLite has every function, collation and table that `text` uses.
+// Whether plain SQLite 3.40 has every function, collation, table and syntax that `text` uses.
 bool can_run_in_sqlite(std::string_view text);
 
 // Whether it also gives a node's results, which its lower, upper, substr and LIKE may not.
 bool is_plain_sql(std::string_view text);
 
 // Returns the CREATE TABLE statement `text` without the CHECK, DEFAULT and GENERATED clauses that are not
-// plain.
-std::string make_plain_table_definition(std::string_view text);
+// plain. Without `keeps_checks`, it has no CHECK at all.
+std::string make_plain_table_definition(std::string_view text, bool keeps_checks = true);
 
 // Declares as REAL or TEXT each column of a CREATE TABLE that is an array, or whose stored type name starts
 // with quorate_.

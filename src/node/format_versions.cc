@@ -50,6 +50,11 @@ const Semantics& get_current_semantics() {
   return semantics;
 }
 
+uint64_t get_semantics_hash() {
+  static const std::string kSemantics = encode(get_current_semantics());
+  return XXH3_64bits(kSemantics.data(), kSemantics.size());
+}
+
 transport::FormatVersions get_format_versions() {
   return {.sqlite = describe_sqlite(),
           .log_payload = execution::kPayloadVersion,

@@ -4,10 +4,12 @@
 #include "execution/crash_guard.h"
 #include "node/environment_check.h"
 #include "node/failure_handler.h"
+#include "node/format_versions.h"
 #include "node/member_marker.h"
 #include "node/restart_state.h"
 #include "node/runtime.h"
 #include "node/upgrade/directory_upgrade.h"
+#include "sql/long_changes/foreign_entries.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -42,6 +44,7 @@ Node::Node(FileSystem& file_system, const ClusterConfig& config, const std::stri
   try {
     if (upgrade_directory(config, config.get_node(node_name), *directory_) == UpgradeResult::kRestartRequired)
       on_restart_required();
+    sql::set_foreign_entry_policy(get_semantics_hash(), sql::ForeignEntryPolicy::kRefuse);
     begin_run(data_directory);
     runtime_ = std::make_unique<Runtime>(config, node_name, *directory_, std::move(on_restart_required));
   } catch (const StorageError& error) {

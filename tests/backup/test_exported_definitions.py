@@ -171,3 +171,61 @@ def test_export_has_no_dropped_column_and_the_values_of_an_added_one(deploy, tmp
     with contextlib.closing(sqlite3.connect(path)) as database:
         assert database.execute("SELECT * FROM notes").fetchall() == [(1, "first", 3)]
     deployment.run_command("verify")
+
+
+def export_database(deploy, tmp_path, script):
+    """Returns a function that queries the export."""
+    deployment = deploy()
+    deployment.start_nodes()
+    with deployment.nodes[0].connect() as connection:
+        connection.execute(script)
+        deployment.run_command("export", "--output", tmp_path / "export.sqlite")
+
+    def query_export(query):
+        with contextlib.closing(sqlite3.connect(tmp_path / "export.sqlite")) as database:
+            return database.execute(query).fetchall()
+
+    return query_export
+
+
+def test_export_computes_no_number_from_nan(deploy, tmp_path):
+    expressions = ["miles * 2 + 10", "-miles", "abs(miles)", "sum(miles)", "avg(miles)", "round(miles)",
+                   "floor(miles)", "sqrt(miles)", "max(miles) - 1", "hours + 1", "doubled"]
+    views = [f"CREATE VIEW view_{index} AS SELECT {expression} FROM trips GROUP BY miles, hours, doubled"
+             for index, expression in enumerate(expressions)]
+    query_export = export_database(deploy, tmp_path, f"""
+        CREATE TABLE trips (miles FLOAT8, hours REAL, doubled FLOAT8 GENERATED ALWAYS AS (miles * 2) STORED);
+        INSERT INTO trips VALUES ('NaN', 'NaN'); {";".join(views)}""")
+    values = {expression: query_export(f"SELECT * FROM view_{index}")
+              for index, expression in enumerate(expressions)}
+    assert values == dict.fromkeys(expressions, [("NaN",)])
+
+
+def test_export_has_no_syntax_that_sqlite_3_40_lacks(deploy, tmp_path):
+    query_export = export_database(deploy, tmp_path, """
+        CREATE TABLE names (name TEXT, count INT CHECK (count < 1_000)); CREATE TABLE lists (list TEXT);
+        INSERT INTO names VALUES ('b'), ('a');
+        CREATE VIEW ordered AS SELECT string_agg(name, ',' ORDER BY name) FROM names;
+        CREATE VIEW lengths AS SELECT octet_length(name) FROM names;
+        CREATE VIEW ranks AS SELECT rank() OVER (ORDER BY name), (SELECT name FROM names ORDER BY 1 LIMIT 1)
+          FROM names ORDER BY 1;
+        CREATE TRIGGER list_names AFTER INSERT ON names BEGIN
+          INSERT INTO lists SELECT group_concat(name ORDER BY name) FROM names; END""")
+    assert query_export("SELECT * FROM ordered, lengths") == [("a,b", 1)] * 2
+    assert query_export("SELECT name FROM sqlite_schema WHERE type <> 'table'") == [("ranks",)]
+
+
+def test_export_of_rows_that_violate_a_check_is_imported(deploy, tmp_path):
+    query_export = export_database(deploy, tmp_path, """
+        CREATE TABLE receipts (id INT PRIMARY KEY, cents INTEGER); INSERT INTO receipts VALUES (1, -5);
+        ALTER TABLE receipts ADD CONSTRAINT positive CHECK (cents > 0) NOT VALID""")
+    assert query_export("PRAGMA integrity_check") == [("ok",)]
+    assert query_export("SELECT name FROM pragma_table_info('receipts') WHERE pk") == [("id",)]
+    run_quorate("import", "--input", tmp_path / "export.sqlite", "--output", tmp_path / "imported")
+
+
+def test_export_has_no_temporary_table_and_no_hidden_view(deploy, tmp_path):
+    query_export = export_database(deploy, tmp_path, """
+        CREATE MATERIALIZED VIEW totals AS SELECT 1 AS total;
+        CREATE TEMPORARY TABLE scratch (id INT); CREATE INDEX ON scratch (id)""")
+    assert query_export("SELECT name FROM sqlite_schema") == [("totals",)]

@@ -136,3 +136,15 @@ def test_archive_continues_an_incremental_backup(deployment, deploy, tmp_path):
         add_amount(deployment.nodes[0], 3)
     node = deploy().start_from_backup(tmp_path / "backups/increment", "--archive", tmp_path / "archive")
     assert node.query("SELECT sum(amount) FROM accounts") == [(3,)]
+
+
+def test_increment_needs_only_the_manifest_of_its_base(deployment, deploy, tmp_path):
+    directory, node = tmp_path / "backups", deployment.nodes[0]
+    shutil.move(directory / "full", tmp_path / "elsewhere")
+    (directory / "full").mkdir()
+    shutil.copy(tmp_path / "elsewhere/manifest", directory / "full")
+    add_amount(node, 2)
+    back_up(deployment, directory, "first", "full")
+    assert count_bytes(directory / "first") < count_bytes(tmp_path / "elsewhere") / 4
+    restored = deploy().start_from_backup(directory / "first", "--base", tmp_path / "elsewhere")
+    assert restored.query(QUERY) == node.query(QUERY)

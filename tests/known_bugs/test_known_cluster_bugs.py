@@ -65,17 +65,3 @@ def test_restart_after_a_crash_needs_no_replay(deploy):
 def test_single_site_restarts_although_its_file_lists_a_node_of_another_site(deploy):
     followers = restart_followers_after_removal(deploy("a1", "a2", "a3", "b1"))
     wait_until(lambda: all(node.is_healthy() for node in followers), "the followers serve", OBSERVATION_S)
-
-
-def test_index_whose_build_is_replayed_with_another_library_finds_its_rows(
-        deploy, tmp_path, defective_mpfr, monkeypatch):
-    deployment = deploy()
-    deployment.start_nodes()
-    [node] = deployment.nodes
-    node.query("CREATE TABLE angles (x FLOAT); INSERT INTO angles VALUES (1), (2)")
-    with deployment.run_archiver(tmp_path / "archive"):
-        deployment.run_command("backup", "--output", tmp_path / "backup")
-        node.query("SET quorate.stepped_change_threshold = 0; CREATE INDEX by_cosine ON angles (cos(x))")
-    monkeypatch.setenv("LD_PRELOAD", str(defective_mpfr))
-    restored = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
-    assert restored.query("SELECT count(*) FROM angles INDEXED BY by_cosine WHERE cos(x) = 0.5") == [(2,)]

@@ -1,8 +1,10 @@
 """Builds that are not safe together refuse each other. Other libraries may differ while results do not."""
 
+import contextlib
 import math
 import re
 
+import psycopg
 import pytest
 
 from support.cluster import BINARY
@@ -151,3 +153,35 @@ def test_unique_index_whose_keys_become_equal_misses_no_row(deploy, replace_mpfr
     node.query(f"DELETE FROM angles WHERE x = 2; DROP INDEX by_cosine; {definition}")
     assert node.query(query) == [(1,)]
     deployment.run_command("verify")
+
+
+def test_index_whose_build_is_replayed_with_another_library_finds_its_rows(deploy, tmp_path, replace_mpfr):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query("CREATE TABLE angles (x FLOAT); INSERT INTO angles VALUES (1), (2)")
+    with deployment.run_archiver(tmp_path / "archive"):
+        deployment.run_command("backup", "--output", tmp_path / "backup")
+        node.query("SET quorate.stepped_change_threshold = 0; CREATE INDEX by_cosine ON angles (cos(x))")
+    replace_mpfr()
+    restored = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    assert restored.query("SELECT count(*) FROM angles INDEXED BY by_cosine WHERE cos(x) = 0.5") == [(2,)]
+
+
+def test_node_does_not_keep_the_logged_keys_of_another_library(deploy, replace_mpfr):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    node, _, other_node = deployment.nodes
+    node.query("CREATE TABLE angles (x FLOAT); INSERT INTO angles VALUES (1), (2)")
+    other_node.query("SELECT * FROM angles")
+    deployment.stop_node(other_node)
+    wait_until(lambda: node.get_status()["master"] in ("a1", "b1"), "there is a master")
+    node.query("SET quorate.stepped_change_threshold = 0; CREATE INDEX by_cosine ON angles (cos(x))")
+    replace_mpfr()
+    deployment.start_node(other_node)
+
+    def count_rows():
+        with contextlib.suppress(psycopg.OperationalError):  # It restarts after its snapshot.
+            return other_node.query("SELECT count(*) FROM angles INDEXED BY by_cosine WHERE cos(x) = 0.5")
+
+    assert wait_until(count_rows, "the node serves") == [(2,)]

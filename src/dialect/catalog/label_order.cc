@@ -30,8 +30,9 @@ std::vector<int64_t> make_array_key(const EnumType& labels, std::string_view arr
 }  // namespace
 
 int compare_labels(const EnumType& labels, Type type, std::string_view left, std::string_view right) {
-  const auto order = is_enum_array_type(type) ? make_array_key(labels, left) <=> make_array_key(labels, right)
-                                              : make_label_key(labels, left) <=> make_label_key(labels, right);
+  const auto order = is_enum_array_type(type)
+                         ? make_array_key(labels, left) <=> make_array_key(labels, right)
+                         : make_label_key(labels, left) <=> make_label_key(labels, right);
   return std::is_eq(order) ? 0 : std::is_lt(order) ? -1 : 1;
 }
 

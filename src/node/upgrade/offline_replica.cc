@@ -2,8 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "node/format_versions.h"
 #include "node/upgrade/earlier_payload.h"
 #include "node/upgrade/state_upgrade.h"
+#include "sql/long_changes/foreign_entries.h"
 
 namespace quorate::node {
 namespace {
@@ -48,6 +50,8 @@ OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<vo
 }
 
 void OfflineReplica::open_engine() {
+  sql::set_foreign_entry_policy(get_semantics_hash(), sql::ForeignEntryPolicy::kCount);
+  foreign_step_count_ = sql::count_foreign_steps();
   engine_.emplace(get_posix_file_system(), Engine::Options{.directory = directory_,
                                                            .page_cache_bytes = kPageCacheBytes,
                                                            .record_cache_bytes = kRecordCacheBytes,
@@ -151,6 +155,10 @@ void OfflineReplica::write_checkpoint() {
     checkpointer.request_checkpoint();
     return checkpointer.get_checkpoint_index() == position_.index;
   });
+  if (sql::count_foreign_steps() == foreign_step_count_) return;
+  engine_.reset();
+  rebuild_state_indexes(directory_);
+  open_engine();
 }
 
 void OfflineReplica::poll_until(absl::FunctionRef<bool()> is_done) {

@@ -64,6 +64,7 @@ class OfflineReplica {
   std::vector<Batch> deferred_memberships_;  // The batches that precede that command.
   LogPosition position_;
   LogPosition replayed_position_;
+  uint64_t foreign_step_count_ = 0;  // Of the process, when `engine_` was opened.
 };
 
 }  // namespace quorate::node

@@ -31,6 +31,14 @@ storage::LayoutId derive_layout_id(storage::LayoutId earlier_id, const storage::
                              storage::kInitialLayoutId.value + 1)};
 }
 
+// The result has the semantics of no program, so each rebuilds the indexes.
+storage::CheckpointMetadata mark_unfinished_rebuild(storage::CheckpointMetadata checkpoint) {
+  std::vector<LibraryVersion>& libraries = checkpoint.semantics.libraries;
+  if (!libraries.empty() && !libraries.front().version.ends_with(kUnfinishedSuffix))
+    libraries.front().version += kUnfinishedSuffix;
+  return checkpoint;
+}
+
 // Updates the layout ID of `checkpoint`, and returns warnings. The caller writes the last checkpoint.
 std::vector<std::string> upgrade_pages(OfflinePageStore& pages, storage::CheckpointMetadata& checkpoint) {
   const bool has_earlier_release = is_from_earlier_release(checkpoint);
@@ -45,14 +53,8 @@ std::vector<std::string> upgrade_pages(OfflinePageStore& pages, storage::Checkpo
     });
   };
   const auto run_repeatable_transaction = [&](OfflinePageStore::Transaction execute) {
-    if (pages.is_checkpoint_due()) {
-      // Some of its indexes are rebuilt, so the earlier release or libraries must not trust them either.
-      storage::CheckpointMetadata unfinished = checkpoint;
-      std::vector<LibraryVersion>& libraries = unfinished.semantics.libraries;
-      if (!libraries.empty() && !libraries.front().version.ends_with(kUnfinishedSuffix))
-        libraries.front().version += kUnfinishedSuffix;
-      pages.write_checkpoint(std::move(unfinished));
-    }
+    // Some of its indexes are rebuilt, so the earlier release or libraries must not trust them either.
+    if (pages.is_checkpoint_due()) pages.write_checkpoint(mark_unfinished_rebuild(checkpoint));
     run_transaction(execute);
   };
   const sql::AuditedTables audited_tables = checkpoint.semantics.version == kAuditedVersion
@@ -111,6 +113,12 @@ void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_
   if (checkpoint.position.index == Index()) checkpoint.layout_id = storage::kInitialLayoutId;
   if (checkpoint.layout_id == storage::kUnknownLayoutId) checkpoint.layout_id = storage::generate_layout_id();
   pages.write_checkpoint(std::move(checkpoint));
+}
+
+void rebuild_state_indexes(const std::filesystem::path& state_directory) {
+  OfflinePageStore(state_directory)
+      .write_checkpoint(mark_unfinished_rebuild(read_checkpoint_metadata(state_directory)));
+  upgrade_state(state_directory);
 }
 
 void record_library_change(const std::filesystem::path& state_directory) {

@@ -22,6 +22,9 @@ void migrate_first_releases(const std::filesystem::path& state_directory, bool t
 // the earlier values, or without `tolerates_damage` throws CorruptionError.
 void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_damage = true);
 
+// Like upgrade_state, for a state of the current semantics whose indexes have entries of other libraries.
+void rebuild_state_indexes(const std::filesystem::path& state_directory);
+
 // upgrade_state replaces the record of the libraries under which the log after the checkpoint was written.
 // Called before it, this keeps their differences in a file, until that log has been reproduced.
 void record_library_change(const std::filesystem::path& state_directory);
