@@ -174,7 +174,8 @@ std::string rename_float_operations(std::string_view text) {
     if (token.text == "1.0" && cursor.get_token(index - 1).is("-") && cursor.get_token(index - 2).is("*")) {
       edits.push_back({{index, index + 1}, "quorate_float(1.0)"});
     } else if (cursor.get_token(index + 1).is("(") &&
-               token.is_any({"abs", "atan", "atan2", "ceil", "ceiling", "degrees", "floor", "radians", "trunc"})) {
+               token.is_any(
+                   {"abs", "atan", "atan2", "ceil", "ceiling", "degrees", "floor", "radians", "trunc"})) {
       edits.push_back({{index, index + 1}, fmt::format("quorate_float_{}", token.text)});
     }
   }

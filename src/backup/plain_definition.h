@@ -7,7 +7,8 @@
 namespace quorate::backup {
 
 // Replaces each call that only adds error checks to an operation of SQLite's with that operation. With
-// `keeps_float_calls`, all floating-point arithmetic needs a node instead: SQLite would read a stored NaN as 0.
+// `keeps_float_calls`, all floating-point arithmetic needs a node instead: SQLite would read a stored NaN as
+// 0.
 std::string remove_error_checks(std::string_view text, bool keeps_float_calls = false);
 
 // Whether plain SQLite 3.40 has every function, collation, table and syntax that `text` uses.

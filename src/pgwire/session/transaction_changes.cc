@@ -1,6 +1,4 @@
 // The part of a Transaction that waits for stepped changes. See sql/long_changes/stepped_change.h.
-#include <xxhash.h>
-
 #include <map>
 #include <set>
 
@@ -43,11 +41,6 @@ class RequestHistory {
 bool may_be_caused_by_change(const Error& error) {
   return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23") ||
          error.sqlstate == sqlstate::kSerializationFailure;
-}
-
-uint64_t get_semantics_hash() {
-  static const std::string kSemantics = encode(node::get_current_semantics());
-  return XXH3_64bits(kSemantics.data(), kSemantics.size());
 }
 
 // `update` also gets the index of the statement.
@@ -115,7 +108,7 @@ void Transaction::allow_stepped_changes(sql::Statement& statement) const {
   const bool is_repeatable = !state_.has_unrecorded_read && !state_.has_deferred_unrecorded_read &&
                              state_.sequence_update_count == 0;
   if (min_table_bytes && is_repeatable)
-    sql::set_change_options(statement, {*min_table_bytes, get_semantics_hash()});
+    sql::set_change_options(statement, {*min_table_bytes, node::get_semantics_hash()});
 }
 
 Task<> Transaction::pause_change(Duration duration, node::Interrupt interrupt) {

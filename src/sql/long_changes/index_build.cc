@@ -8,6 +8,7 @@
 #include "dialect/syntax/table_names.h"
 #include "sql/direct/btree_cursor.h"
 #include "sql/long_changes/entry_sorter.h"
+#include "sql/long_changes/foreign_entries.h"
 #include "sql/long_changes/garbage.h"
 #include "sql/long_changes/row_tracker.h"
 #include "sql/schema/relation_size.h"
@@ -229,6 +230,7 @@ class EntryInserter {
  public:
   EntryInserter(TransactionContext& context, const SteppedChange& change)
       : scan_(context.connection, get_built_index_name(change)) {
+    if (scan_.has_function_call()) check_foreign_entries(context);
     const auto [is_unique, body, columns, identities] = decode<IndexSpecification>(change.request.definition);
     if (is_unique) {
       const IndexDefinition definition = parse_index_body(body);
