@@ -34,12 +34,17 @@ class LabelRename {
     const std::vector<std::pair<CatalogEntry, CatalogEntry>> edited_entries = edit_sources();
     label.name = new_label_;
     store_.update_entry(label);
+    // An index may compare the labels by order, so the old name keeps its position until no row has it.
+    const CatalogEntry old_name = store_.add_entry(
+        {.kind = kLabel, .parent_oid = label.parent_oid, .name = old_label_, .number = label.number});
     for (const auto& [parent, entry] : edited_entries) store_.update_entry(entry);
     context_.schema.clear();
     std::set<std::string> table_names;
     for (const CatalogEntry& table : store_.list_children(0, kTable)) {
       if (update_rows(table.name)) table_names.insert(table.name);
     }
+    store_.remove_entry(old_name);
+    context_.schema.clear();
     for (const auto& [parent, entry] : edited_entries) translate_again(parent, entry);
     for (const std::string& name : table_names) clear_missing_values(name);
     // What remains is in a check, an index, an inlined body or a definition without a source.
