@@ -18,7 +18,8 @@ git cat-file -e "$commit^{commit}" ||
 rm -rf "$directory"
 mkdir -p "$directory/source"
 git archive "$commit" | tar --extract --directory "$directory/source"
-sed --in-place '/-flto/d' "$directory/source/CMakeLists.txt"
+# The commit cannot be corrected, and the compiler has other warnings at another level of optimization.
+sed --in-place -e '/-flto/d' -e 's/ -Werror//' "$directory/source/CMakeLists.txt"
 {
   cmake -G Ninja -S "$directory/source" -B "$directory/build" -DCMAKE_BUILD_TYPE=None \
     -DCMAKE_CXX_FLAGS="$optimization -DNDEBUG" -DCMAKE_C_FLAGS="${optimization:--O1} -DNDEBUG" \

@@ -6,6 +6,7 @@
 #include "node/log_replay.h"
 #include "node/upgrade/log_fold.h"
 #include "node/upgrade/state_upgrade.h"
+#include "sqlite/temporary_file.h"
 
 namespace quorate::backup {
 namespace {
@@ -54,16 +55,16 @@ std::optional<CopyResult> copy_source(ClusterClient& cluster, const Source& sour
 }
 
 // Returns nullopt for a backup of an earlier release, whose pages no node has.
-std::optional<DeltaBase> read_delta_base(const fs::path& base_directory) {
-  const std::optional<ChainLink> link = read_manifest_alone(base_directory).link;
+std::optional<DeltaBase> find_delta_base(const Manifest& manifest) {
+  const std::optional<ChainLink>& link = manifest.link;
   if (!link) return std::nullopt;
   return DeltaBase{.checkpoint = link->checkpoint, .needs_all_records = link->has_legacy_requests};
 }
 
 CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& options,
-                             const fs::path& directory) {
+                             const fs::path& directory, const std::optional<BaseBackup>& base_backup) {
   const std::optional<DeltaBase> delta_base =
-      options.base_directory.empty() ? std::nullopt : read_delta_base(options.base_directory);
+      base_backup ? find_delta_base(base_backup->manifest) : std::nullopt;
   const std::string& node_name = options.node_name;
   ClusterClient cluster(config);
   std::vector<Source> sources =
@@ -148,18 +149,25 @@ CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& opt
 
 }  // namespace
 
-CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
-  if (options.data_directory.empty()) return copy_running_node(config, options, directory);
+CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory,
+                     const std::optional<BaseBackup>& base) {
+  sql::set_default_temporary_directory(directory);
+  if (options.data_directory.empty()) return copy_running_node(config, options, directory, base);
   return copy_stopped_node(config, options, directory);
 }
 
 BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& options,
                           const fs::path& output_directory) {
+  std::optional<BaseBackup> base;
+  if (!options.base_directory.empty()) {
+    const fs::path base_directory = fs::weakly_canonical(options.base_directory);
+    base = {base_directory, read_manifest_alone(base_directory)};
+  }
   BackupResult result;
   result.manifest = write_backup(
       output_directory,
       [&](const fs::path& directory) {
-        CopyResult copy = copy_node(config, options, directory);
+        CopyResult copy = copy_node(config, options, directory, base);
         result.losses = std::move(copy.losses);
         if (result.losses.empty() || options.is_salvage) return copy.cluster_time_us;
         throw StorageError(
@@ -168,7 +176,7 @@ BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& option
                         "this one has",
                         fmt::join(result.losses, "; ")));
       },
-      options.base_directory);
+      base);
   return result;
 }
 

@@ -32,9 +32,10 @@ struct BackupResult {
 };
 
 // Writes a node's state to `directory`. The copy of a running node holds every write that was acknowledged
-// before the call.
+// before the call. It is a delta from `base`, if a node has one.
 CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options,
-                     const std::filesystem::path& directory);
+                     const std::filesystem::path& directory,
+                     const std::optional<BaseBackup>& base = std::nullopt);
 
 // `output_directory` is as for write_backup. Throws StorageError for a copy with losses, unless `is_salvage`
 // is set.

@@ -89,7 +89,7 @@ void check_trees(const fs::path& directory) {
     report_step("warning: the database is inconsistent, and so is its backup: {}", *damage);
 }
 
-Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::path& base_directory) {
+Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const std::optional<BaseBackup>& base) {
   FileSystem& file_system = get_posix_file_system();
   const bool is_incremental = node::is_state_delta(directory);
   const fs::path pages_name = is_incremental ? node::kPageDeltaDirectoryName : execution::kPagesDirectoryName;
@@ -104,8 +104,9 @@ Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::p
   manifest.link = {checkpoint, storage::read_closed_store(directory / execution::kRecordsDirectoryName)
                                    .manifest.legacy_cursor.has_value()};
   if (is_incremental) {
-    const Manifest base = read_manifest_alone(base_directory);
-    manifest.link->base = {base.compute_hash(), base.position, fs::relative(base_directory, directory)};
+    const auto& [base_directory, base_manifest] = base.value();
+    manifest.link->base = {base_manifest.compute_hash(), base_manifest.position,
+                           fs::relative(base_directory, directory)};
     storage::verify_page_delta(file_system, directory / pages_name);
   } else {
     verify_pages(directory / pages_name);
@@ -137,10 +138,10 @@ uint64_t Manifest::compute_hash() const {
 }
 
 Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state,
-                      const fs::path& base_directory) {
+                      const std::optional<BaseBackup>& base) {
   OutputDirectory output(directory);
   const int64_t min_time_us = write_state(output.get_path());
-  Manifest manifest = seal_backup(output.get_path(), min_time_us, base_directory);
+  Manifest manifest = seal_backup(output.get_path(), min_time_us, base);
   output.remove_lock_file();
   output.keep_contents();
   return manifest;

@@ -48,13 +48,18 @@ struct Manifest {
   const BaseReference* find_base() const { return link && link->base ? &*link->base : nullptr; }
 };
 
+// It is read once, since its name may come to mean another backup while the delta is copied.
+struct BaseBackup {
+  std::filesystem::path directory;  // Without symbolic links.
+  Manifest manifest;
+};
+
 // Has `write_state` fill `directory`, verifies that state and writes its manifest. `directory` must be
 // missing or empty, and after an exception it is so again. The manifest's time is no earlier than the one
-// that `write_state` returns, in microseconds. If it writes a delta, that is from the backup in
-// `base_directory`.
+// that `write_state` returns, in microseconds. If it writes a delta, that is from `base`.
 Manifest write_backup(const std::filesystem::path& directory,
                       absl::FunctionRef<int64_t(const std::filesystem::path&)> write_state,
-                      const std::filesystem::path& base_directory = {});
+                      const std::optional<BaseBackup>& base = std::nullopt);
 
 // Throws StorageError if `directory` is not a complete backup in a format that this release reads.
 Manifest read_manifest(const std::filesystem::path& directory);

@@ -9,6 +9,7 @@
 #include "node/data_directory.h"
 #include "node/format_versions.h"
 #include "node/upgrade/offline_replica.h"
+#include "sqlite/temporary_file.h"
 
 namespace quorate::backup {
 namespace {
@@ -176,6 +177,7 @@ Index restore_node(const ClusterConfig& config, const RestoreOptions& options) {
 
   OutputDirectory output(options.data_directory);
   const node::DataDirectory directory(get_posix_file_system(), output.get_path(), config.name, node_name);
+  sql::set_default_temporary_directory(output.get_path());
   const Index index = restore_state(chain, membership, options, directory);
   directory.complete_restore();
   output.keep_contents();

@@ -2,10 +2,12 @@
 
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from support.cluster import BINARY
 from support.database_file import flip_stored_bit
 from support.deployment import run_quorate
 from support.sql import make_series
@@ -148,3 +150,27 @@ def test_increment_needs_only_the_manifest_of_its_base(deployment, deploy, tmp_p
     assert count_bytes(directory / "first") < count_bytes(tmp_path / "elsewhere") / 4
     restored = deploy().start_from_backup(directory / "first", "--base", tmp_path / "elsewhere")
     assert restored.query(QUERY) == node.query(QUERY)
+
+
+def test_incremental_backup_restores_after_the_link_to_its_base_has_changed(deploy, tmp_path):
+    """A nightly full backup ends during an hourly incremental one, and updates the link `latest`."""
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query("CREATE TABLE images (contents BYTEA)")
+    deployment.run_command("backup", "--output", tmp_path / "nightly")
+    node.query("INSERT INTO images VALUES ('a')")
+    deployment.run_command("backup", "--output", tmp_path / "hourly", "--base", tmp_path / "nightly")
+    node.query("INSERT INTO images SELECT randomblob(3000) FROM generate_series(1, 999)")
+    link = tmp_path / "latest"
+    link.symlink_to("hourly")
+
+    with subprocess.Popen([BINARY, "backup", "--config", deployment.config_file, "--base", link, "--max-rate",
+                           "1MiB", "--output", tmp_path / "next"],
+                          stderr=subprocess.PIPE, text=True) as process:
+        assert any("copying node" in line for line in process.stderr)
+        link.unlink()
+        link.symlink_to("nightly")
+        process.communicate(timeout=120)
+    assert process.returncode == 0
+    assert deploy().start_from_backup(tmp_path / "next").query("SELECT count(*) FROM images") == [(1000,)]

@@ -252,3 +252,30 @@ def test_passes_under_writes_that_free_and_reuse_pages_find_no_difference(deploy
     for writer in writers:
         writer.result()
     assert [node.get_metric("quorate_damaged_reads_total") for node in deployment.nodes] == [0, 0, 0]
+
+
+def test_in_place_verification_of_equal_nodes_passes_under_writes(deploy):
+    row_count = 100_000
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    node = deployment.nodes[0]
+    node.query("CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT)")
+    for first_id in range(0, row_count, 10_000):
+        node.query("INSERT INTO notes SELECT id, repeat('x', 900) "
+                   f"FROM generate_series({first_id}, {first_id + 9_999}) AS id")
+    is_finished = threading.Event()
+
+    def update_random_rows():
+        with node.connect() as connection:
+            while not is_finished.is_set():
+                connection.execute("UPDATE notes SET body = %s WHERE id = ANY(%s)",
+                                   (os.urandom(450).hex(), random.sample(range(row_count), 1000)))
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(update_random_rows)
+        try:
+            for _ in range(3):
+                assert "3 nodes have the same contents" in deployment.run_command("verify", "--in-place")
+        finally:
+            is_finished.set()
+        writer.result()

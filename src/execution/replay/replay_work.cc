@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/sqlstate.h"
 #include "execution/crash_guard.h"
 #include "sql/local_failure.h"
 
@@ -12,8 +13,11 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
+std::atomic<uint64_t> full_disk_count = 0;
+
 void wait_before_retry(LogPosition position, const Error& error) {
   static std::atomic<Index> logged_index;
+  if (error.sqlstate == sqlstate::kDiskFull) ++full_disk_count;
   if (logged_index.exchange(position.index) != position.index) {
     spdlog::error("cannot execute the command at index {}: {}; retrying", position.index, error.message);
   }
@@ -21,6 +25,10 @@ void wait_before_retry(LogPosition position, const Error& error) {
 }
 
 }  // namespace
+
+uint64_t count_full_disk_failures() {
+  return full_disk_count;
+}
 
 std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crashes, LogPosition position,
                                      LogPosition crash_key, std::string_view work,

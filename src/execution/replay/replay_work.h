@@ -15,4 +15,7 @@ std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crash
                                      std::optional<std::string_view> reserved_pages,
                                      const Work* decoded_work = nullptr);
 
+// How often a replay in this process has lacked the space for a temporary file.
+uint64_t count_full_disk_failures();
+
 }  // namespace quorate::execution

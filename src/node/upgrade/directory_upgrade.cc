@@ -13,6 +13,7 @@
 #include "node/upgrade/state_repair.h"
 #include "node/upgrade/state_upgrade.h"
 #include "node/upgrade/stored_page_reader.h"
+#include "sqlite/temporary_file.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -514,6 +515,7 @@ class DirectoryUpgrade {
 
 UpgradeResult upgrade_directory(const ClusterConfig& config, const NodeConfig& self,
                                 const DataDirectory& directory) {
+  sql::set_default_temporary_directory(directory.get_state_path());
   const CheckpointMetadata checkpoint = read_checkpoint_metadata(directory.get_state_path());
   std::optional<storage::Log> log;
   if (is_from_earlier_release(checkpoint) && !std::filesystem::is_empty(directory.get_state_path()))

@@ -24,6 +24,9 @@ void copy_files(const fs::path& input_directory, const fs::path& output_director
     const fs::path path = output_directory / name;
     std::error_code error;
     fs::copy_file(input_directory / name, path, error);
+    // The library reports a short write as an input/output error.
+    if (error && fs::space(output_directory).available < fs::file_size(input_directory / name))
+      error = std::make_error_code(std::errc::no_space_on_device);
     if (error) throw StorageError(fmt::format("cannot write {}: {}", path.string(), error.message()));
     file_system.open_file(path, Caching::kBuffered)->flush();
   }

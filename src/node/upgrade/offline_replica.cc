@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "execution/replay/replay_work.h"
 #include "node/format_versions.h"
 #include "node/upgrade/earlier_payload.h"
 #include "node/upgrade/state_upgrade.h"
@@ -18,6 +19,8 @@ constexpr size_t kPageCacheBytes = 128 * kMiB;
 constexpr size_t kRecordCacheBytes = 48 * kMiB;
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+// Work that runs ahead may take the space for a while.
+constexpr uint64_t kMaxFullDiskFailureCount = 10;
 
 uint32_t get_payload_version(const Batch& batch) {
   return static_cast<uint8_t>(batch.payload->at(0));
@@ -37,10 +40,10 @@ Batch truncate_batch(Batch batch, Index last_index) {
 
 }  // namespace
 
-OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed,
+OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_progress,
                                std::optional<Engine::Salvage> salvage, bool accepts_new_translations)
     : directory_(std::move(directory)),
-      on_replayed_(std::move(on_replayed)),
+      on_progress_(std::move(on_progress)),
       salvage_(std::move(salvage)),
       accepts_new_translations_(accepts_new_translations),
       initial_checkpoint_(read_checkpoint_metadata(directory_)),
@@ -100,10 +103,9 @@ void OfflineReplica::start_upgrade_program(uint32_t version) {
 
 void OfflineReplica::send_request(const upgrade_protocol::Request& request) {
   const upgrade_protocol::Reply& reply = upgrade_program_->get_last_reply();
-  const Index replayed_index = reply.replayed_index;
   const absl::Cleanup update_position = [&] { position_ = reply.position; };
-  upgrade_program_->execute_request(request);
-  if (reply.replayed_index != replayed_index) on_replayed_(reply.replayed_index);
+  upgrade_program_->execute_request(
+      request, [&] { on_progress_(std::max(reply.replayed_index, initial_checkpoint_.position.index)); });
 }
 
 void OfflineReplica::send_batch(const Batch& batch, std::optional<Index> last_index) {
@@ -162,20 +164,28 @@ void OfflineReplica::write_checkpoint() {
 }
 
 void OfflineReplica::poll_until(absl::FunctionRef<bool()> is_done) {
+  uint64_t failure_count = execution::count_full_disk_failures();
   while (true) {
     engine_->poll();
     for (const Engine::Event& event : engine_->take_events()) {
       if (const auto* replayed = std::get_if<Engine::Replayed>(&event)) {
         replayed_position_ = {replayed->batch.last_index, replayed->batch.term};
         engine_->get_replica().set_commit_index(replayed_position_.index);
-        on_replayed_(replayed_position_.index);
+        failure_count = execution::count_full_disk_failures();
       } else if (const auto* refusal = std::get_if<execution::Replayer::Refusal>(&event)) {
         position_ = replayed_position_;
         throw ReplayError(fmt::format(
             "the command at index {} has other effects on this copy than on its master", refusal->index));
       }
     }
+    on_progress_(replayed_position_.index);
     if (is_done()) return;
+    if (execution::count_full_disk_failures() - failure_count > kMaxFullDiskFailureCount) {
+      throw StorageError(fmt::format(
+          "cannot replay the log after index {}: the disk for temporary files is full. Free space, or set "
+          "TMPDIR to another directory",
+          replayed_position_.index));
+    }
     std::this_thread::sleep_for(kPollInterval);
   }
 }

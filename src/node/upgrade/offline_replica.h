@@ -12,9 +12,9 @@ namespace quorate::node {
 // version 4 or 5 are accepted: the state is migrated first, and the commands must keep their digests.
 class OfflineReplica {
  public:
-  // `on_replayed` gets the last index of each batch that was reproduced, and may throw. Without
-  // `accepts_new_translations`, each definition must get the text that 2843095 stored.
-  OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed,
+  // `on_progress` gets the end of the last reproduced batch, also during a long command, and may throw.
+  // Without `accepts_new_translations`, each definition must get the text that 2843095 stored.
+  OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_progress,
                  std::optional<execution::Engine::Salvage> salvage = std::nullopt,
                  bool accepts_new_translations = true);
 
@@ -53,7 +53,7 @@ class OfflineReplica {
   void poll_until(absl::FunctionRef<bool()> is_done);
 
   const std::filesystem::path directory_;
-  const std::function<void(Index)> on_replayed_;
+  const std::function<void(Index)> on_progress_;
   const std::optional<execution::Engine::Salvage> salvage_;
   const bool accepts_new_translations_;
   bool has_intermediate_release_ = false;

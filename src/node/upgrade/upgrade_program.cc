@@ -1,5 +1,6 @@
 #include "node/upgrade/upgrade_program.h"
 
+#include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -106,18 +107,26 @@ UpgradeProgram::~UpgradeProgram() {
   TEMP_FAILURE_RETRY(waitpid(process_id_, nullptr, 0));
 }
 
-void UpgradeProgram::execute_request(const protocol::Request& request) {
+void UpgradeProgram::execute_request(const protocol::Request& request, const std::function<void()>& on_wait) {
   // A program that has failed between two requests has left its reply.
   std::ignore = protocol::write_message(socket_.get_number(), encode(request));
   const bool had_damage = last_reply_.has_damage;
-  receive_reply();
+  receive_reply(on_wait);
   if (last_reply_.has_damage && !had_damage)
     storage::report_damage(CorruptionError("the upgrade program has read damaged data"));
   throw_if_failed(last_reply_);
 }
 
-void UpgradeProgram::receive_reply() {
-  while (const std::optional<std::string> message = protocol::read_message(socket_.get_number())) {
+void UpgradeProgram::receive_reply(const std::function<void()>& on_wait) {
+  const auto wait_for_message = [&] {
+    constexpr int kPollTimeoutMs = 100;
+    pollfd descriptor{.fd = socket_.get_number(), .events = POLLIN};
+    do {
+      on_wait();
+    } while (poll(&descriptor, 1, kPollTimeoutMs) <= 0);
+    return protocol::read_message(socket_.get_number());
+  };
+  while (const std::optional<std::string> message = wait_for_message()) {
     const auto response = decode<protocol::Response>(*message);
     if (const auto* notice = std::get_if<protocol::LogNotice>(&response)) {
       spdlog::log(notice->is_error ? spdlog::level::err : spdlog::level::warn, "{}", notice->text);

@@ -43,14 +43,16 @@ class UpgradeProgram {
   ~UpgradeProgram();
 
   // Waits for the reply, logs the program's messages, and reports any damage that it has found. Throws the
-  // request's failure, or StorageError if the program has ended.
-  void execute_request(const upgrade_protocol::Request& request);
+  // request's failure, or StorageError if the program has ended. Calls `on_wait`, which may throw, at once
+  // and then several times a second.
+  void execute_request(
+      const upgrade_protocol::Request& request, const std::function<void()>& on_wait = [] {});
   const upgrade_protocol::Reply& get_last_reply() const { return last_reply_; }
   // That of the states which it writes.
   uint32_t get_version() const { return version_; }
 
  private:
-  void receive_reply();
+  void receive_reply(const std::function<void()>& on_wait);
 
   const uint32_t version_;
   const std::function<void(const std::string&)> on_difference_;

@@ -13,6 +13,8 @@ using Reply = protocol::HashState::Reply;
 constexpr int kMaxAttemptCount = 12;
 // Each costs seconds.
 constexpr int kMaxFailedAttemptCount = 3;
+constexpr storage::PageNumber kMinPiecePageCount = 4;
+constexpr storage::PageNumber kPieceCount = 4;
 constexpr Duration kMinPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
 constexpr Duration kMaxIndexWait = std::chrono::milliseconds(300);
@@ -28,6 +30,11 @@ bool has_different_positions(const StateHashes& hashes) {
     return reply.position &&
            std::exchange(position, reply.position).value_or(*reply.position) != reply.position;
   });
+}
+
+// Whether the node has reached the position, but a checkpoint has passed that while it read the pages.
+bool is_overtaken(const Reply& reply) {
+  return reply.position && !reply.error.empty();
 }
 
 // Calls `visitor` with each node whose value is not that of a majority, and with whether there is one even
@@ -107,12 +114,42 @@ StateHashes StateSampler::collect_hashes(std::span<const NodeId> ids, const prot
     if (std::ranges::none_of(std::views::values(hashes),
                              [](const Reply& reply) { return reply.position.has_value(); }))
       index_margin_ = 0;  // The writes have ended.
+    if (part && std::ranges::any_of(std::views::values(hashes), is_overtaken)) {
+      if (part->end - part->begin > kMinPiecePageCount)
+        return collect_piecewise(ids, *part, max_bytes_per_second);
+      if (attempt_count + 1 < kMaxAttemptCount) continue;
+      return hashes;
+    }
     if (std::ranges::all_of(std::views::values(hashes), &std::string::empty, &Reply::error) ||
         ++failure_count == kMaxFailedAttemptCount)
       return hashes;
   }
   for (Reply& reply : std::views::values(hashes)) {
     if (reply.error.empty()) reply.error = "the nodes have not reached a common index";
+  }
+  return hashes;
+}
+
+// However frequent the checkpoints are, a small enough range fits between two of them.
+StateHashes StateSampler::collect_piecewise(std::span<const NodeId> ids, storage::PageRange range,
+                                            uint64_t max_bytes_per_second) {
+  const storage::PageNumber piece_size = (range.end - range.begin + kPieceCount - 1) / kPieceCount;
+  std::vector<NodeId> remaining_ids(ids.begin(), ids.end());
+  StateHashes hashes;
+  for (storage::PageRange piece{range.begin, range.begin}; piece.end < range.end;) {
+    piece = {piece.end, piece.end + std::min(piece_size, range.end - piece.end)};
+    for (const auto& [id, reply] : collect_hashes(remaining_ids, piece, max_bytes_per_second)) {
+      const auto [whole, is_first] = hashes.try_emplace(id, reply);
+      if (!reply.error.empty()) {
+        whole->second = reply;
+        std::erase(remaining_ids, id);
+      } else if (!is_first) {
+        // Its pages are then comparable with no other node's.
+        if (reply.layout_id != whole->second.layout_id)
+          whole->second.layout_id = storage::generate_layout_id();
+        std::ranges::copy(reply.page_hashes, std::back_inserter(whole->second.page_hashes));
+      }
+    }
   }
   return hashes;
 }

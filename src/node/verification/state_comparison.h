@@ -8,7 +8,7 @@
 
 namespace quorate::node {
 
-// By node. Those without an error are at one log position.
+// By node. Those without an error have hashed each page, or all records, at one log position.
 using StateHashes = std::map<NodeId, snapshot_protocol::HashState::Reply>;
 
 // Not thread-safe.
@@ -25,6 +25,8 @@ class StateSampler {
                              uint64_t max_bytes_per_second);
 
  private:
+  StateHashes collect_piecewise(std::span<const NodeId> ids, storage::PageRange range,
+                                uint64_t max_bytes_per_second);
   Index find_latest_index(std::span<const NodeId> ids);
   StateHashes run_jobs(std::span<const NodeId> ids, const snapshot_protocol::HashState& request);
 
