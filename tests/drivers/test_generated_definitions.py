@@ -45,6 +45,9 @@ TRIGGER = """
     CREATE TRIGGER book AFTER UPDATE OF day ON t WHEN new.status = 'open' BEGIN
         INSERT INTO log (first, second) SELECT bump(new.day), rows FROM u WHERE day = old.day;
         UPDATE u SET rows = u.rows + 1 WHERE u.id = new.id;
+        INSERT INTO t (id, day) VALUES (new.id, 0) ON CONFLICT (id) DO UPDATE SET time = excluded.time
+            WHERE t.day < 0;
+        DELETE FROM log WHERE second > 150 AND EXISTS (SELECT 1 FROM u v WHERE v.rows = log.second + 1);
     END"""
 TABLE_NAMES = {"t", "u", "other", "s", "x"}
 NAMES = ["id", "day", "time", "status", "rows", "first", "a", "n"]

@@ -69,7 +69,8 @@ bool may_read_settings(const TokenCursor& cursor) {
             ? to_lower(name.text).find("_advisory_") == std::string::npos
             : name.is_any({"information_schema", "current_setting", "current_database", "current_catalog",
                            "current_schemas", "current_schema", "set_config", "to_regclass", "to_regtype",
-                           "has_table_privilege", "regclass", "regtype", "format_type"}))
+                           "has_table_privilege", "has_column_privilege", "has_sequence_privilege",
+                           "regclass", "regtype", "format_type"}))
       return true;
   }
   return false;

@@ -7,9 +7,15 @@ namespace {
 
 enum class Clause { kOther, kFrom, kWith };
 
+struct ItemName {
+  Token schema;  // Of the kind kEnd if there is none.
+  Token name;
+};
+
 // Returns the names that start an item of a `listed` clause.
-std::vector<Token> list_item_tokens(std::string_view text, Clause listed) {
-  std::vector<Token> names;
+std::vector<ItemName> list_items(std::string_view text, Clause listed) {
+  std::vector<ItemName> names;
+  Token schema;
   std::vector<Clause> clauses = {Clause::kOther};  // One for each open parenthesis.
   Clause starting_item = Clause::kOther;           // The clause of which the next token starts an item.
   Tokenizer tokenizer(text, ParameterSyntax::kSqlite);
@@ -27,15 +33,17 @@ std::vector<Token> list_item_tokens(std::string_view text, Clause listed) {
       starting_item = clauses.back() = Clause::kFrom;
     } else if (token.is("WITH") || (token.is("RECURSIVE") && previous.is("WITH"))) {
       starting_item = clauses.back() = Clause::kWith;
-    } else if (token.is("IN")) {
+    } else if (token.is_any({"IN", "TABLE"})) {
       starting_item = Clause::kFrom;
     } else if (token.is_any({"SELECT", "VALUES", "WHERE", "GROUP", "ORDER", "LIMIT", "RETURNING"}) ||
                (token.is("WINDOW") && item == Clause::kOther)) {
       clauses.back() = Clause::kOther;
     } else if (token.is(".") || next.is(".")) {
       starting_item = item;
+      if (next.is(".")) schema = token;
     } else if (item == listed) {
-      names.push_back(token);
+      names.push_back({previous.is(".") ? schema : Token(), token});
+      if (token.is("ONLY")) starting_item = item;
     }
     previous = std::exchange(token, next);
   }
@@ -44,14 +52,19 @@ std::vector<Token> list_item_tokens(std::string_view text, Clause listed) {
 
 std::set<std::string> list_item_names(std::string_view text, Clause listed) {
   std::set<std::string> names;
-  for (const Token& token : list_item_tokens(text, listed)) names.insert(to_lower(unquote_token(token)));
+  for (const auto& [schema, name] : list_items(text, listed)) {
+    const std::string prefix = schema.kind == TokenKind::kEnd ? "" : to_lower(unquote_token(schema)) + ".";
+    names.insert((prefix == "main." || prefix == "public." ? "" : prefix) + to_lower(unquote_token(name)));
+  }
   return names;
 }
 
 }  // namespace
 
 std::vector<Token> list_source_tokens(std::string_view text) {
-  return list_item_tokens(text, Clause::kFrom);
+  std::vector<Token> tokens;
+  std::ranges::transform(list_items(text, Clause::kFrom), std::back_inserter(tokens), &ItemName::name);
+  return tokens;
 }
 
 bool has_name(std::string_view text, std::string_view name) {

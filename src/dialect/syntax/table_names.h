@@ -10,7 +10,8 @@
 
 namespace quorate::sql {
 
-// The lower-case names that `text` reads rows from: tables, views and common tables.
+// The lower-case stored names that `text` reads rows from: tables, views and common tables. There may be
+// more.
 std::set<std::string> list_source_names(std::string_view text);
 // Each occurrence of those names.
 std::vector<Token> list_source_tokens(std::string_view text);

@@ -3,6 +3,7 @@
 #include "dialect/catalog/source_names.h"
 #include "dialect/catalog/source_text.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -11,6 +12,7 @@ enum class Phase : uint8_t {
   kDrop,
   kType,
   kDropAfterTypes,
+  kKeyBeforeNewColumns,
   kNewColumn,
   kDropAfterNewColumns,
   kNotNull,
@@ -22,7 +24,7 @@ enum class Phase : uint8_t {
 struct Action {
   TokenRange range;
   Phase phase = Phase::kOther;
-  std::string changed_column;  // The one that it drops or converts.
+  std::string changed_column;  // The one that it adds, drops or converts.
   std::string conversion;      // The new value of that column.
 };
 
@@ -51,9 +53,12 @@ Phase read_action(TokenCursor& cursor, Action& action) {
   }
   if (cursor.accept_token("ADD")) {
     const Token& keyword = cursor.peek_token(cursor.peek_token().is("CONSTRAINT") ? 2 : 0);
-    return keyword.is_any({"PRIMARY", "UNIQUE"})  ? Phase::kKey
-           : keyword.is_any({"CHECK", "FOREIGN"}) ? Phase::kConstraint
-                                                  : Phase::kNewColumn;
+    if (keyword.is_any({"PRIMARY", "UNIQUE"})) return Phase::kKey;
+    if (keyword.is_any({"CHECK", "FOREIGN"})) return Phase::kConstraint;
+    cursor.accept_token("COLUMN");
+    cursor.accept_sequence({"IF", "NOT", "EXISTS"});
+    action.changed_column = cursor.read_name();
+    return Phase::kNewColumn;
   }
   return cursor.accept_token("ALTER") && !cursor.peek_token().is("CONSTRAINT")
              ? read_column_action(cursor, action)
@@ -86,6 +91,21 @@ std::vector<TokenRange> order_table_actions(TokenCursor cursor, size_t column_co
     const ParsedNames names = parse_names(conversion, TextSyntax::kExpressions);
     for (const ReferenceUse& use : names.columns)
       readers[to_lower(unquote_token(conversion.get_token(use.range.end - 1)))].push_back(&action);
+  }
+  // The foreign key of a new column is checked at once, so it needs the new keys of the other columns.
+  std::set<std::string> new_columns;
+  bool has_new_reference = false;
+  for (const Action& action : actions) {
+    if (action.phase != Phase::kNewColumn) continue;
+    new_columns.insert(to_lower(action.changed_column));
+    has_new_reference |= has_name(cursor.get_text(action.range), "REFERENCES");
+  }
+  for (Action& action : actions) {
+    if (has_new_reference && action.phase == Phase::kKey &&
+        !has_token(cursor.get_text(action.range), [&](const Token& token, const Token&) {
+          return new_columns.contains(to_lower(unquote_token(token)));
+        }))
+      action.phase = Phase::kKeyBeforeNewColumns;
   }
   // A table needs a column.
   const bool drops_all = std::cmp_greater_equal(std::ranges::count_if(actions, drops_column), column_count);

@@ -67,6 +67,23 @@ std::vector<CatalogEntry> list_callers(TransactionContext& context, std::set<std
   return callers;
 }
 
+// Release 0.4.0 erased the source of a view or a trigger that could not follow a rename. If that is younger
+// than `function`, its translation may have the function's body.
+void check_no_unknown_callers(TransactionContext& context, const CatalogEntry& function,
+                              std::string_view change) {
+  for (const CatalogEntry& entry : context.schema.get_store().list_entries()) {
+    if ((entry.kind != kView && entry.kind != kTrigger) || entry.oid < function.oid ||
+        !entry.source.empty() || entry.has_property(property::kFormerSource))
+      continue;
+    const std::string dependent =
+        fmt::format("{} {}", describe_kind(entry.kind), quote_for_message(entry.name));
+    throw SqlException(Error{.sqlstate = kDependentObjectsStillExist,
+                             .message = fmt::format("cannot {} because {} may call it", change, dependent),
+                             .detail = "An earlier release has not kept its text.",
+                             .hint = fmt::format("Drop {}, and create it again.", dependent)});
+  }
+}
+
 // Whether each sequence exists from which the default of `column` would now draw.
 bool has_all_sequences(TransactionContext& context, const CatalogEntry& column) {
   try {
@@ -106,6 +123,7 @@ void create_function(TransactionContext& context, TokenCursor& cursor) {
                           .name = name.get_stored_name(),
                           .source = simplify_string_forms(cursor.get_text(cursor.get_range_from(begin)))});
   const bool is_changed = entry && entry->source != source;
+  if (is_changed) check_no_unknown_callers(context, *entry, change);
   const std::vector<SchemaObject> users =
       is_changed ? list_function_users(context, *entry, change) : std::vector<SchemaObject>();
   if (!entry) entry = {.kind = kFunction, .name = name.get_stored_name()};

@@ -140,10 +140,13 @@ class RelationChange {
         return source.set_column_list(use, names);
       }
       // The subquery of hide_new_columns also lists the columns that its view does not read.
+      const TokenCursor& cursor = source.get_cursor();
       for (const ReferenceUse& reference : source.get_names().columns) {
-        if (reference.block_number == use.block_number &&
-            has_last_name(source.get_cursor(), reference, column) && source.get_qualifier(reference).empty())
-          source.discard();
+        if (reference.block_number == use.block_number && has_last_name(cursor, reference, column) &&
+            cursor.get_token(reference.range.begin - 1).is_any({"SELECT", ","}) &&
+            cursor.get_token(reference.range.begin + 1).is_any({",", "FROM"}) &&
+            source.list_block_tables(use.block_number).size() == 1)
+          source.replace_range(reference.range, "NULL AS " + format_identifier(column));
       }
     };
     edit_uses(remove_name, {&column, 1});
