@@ -8,14 +8,15 @@ namespace quorate::sql {
 
 void check_user_generation(const std::string& name, std::optional<int64_t> stored_generation,
                            std::optional<int64_t> login_generation) {
-  if (!stored_generation) {
-    throw SqlException(sqlstate::kInvalidAuthorizationSpecification,
-                       fmt::format("user \"{}\" does not exist", name));
-  }
+  if (!stored_generation) throw make_missing_user_error(name);
   if (login_generation && login_generation != stored_generation) {
     throw SqlException(sqlstate::kInvalidPassword,
                        fmt::format("user \"{}\" was dropped after this connection logged in", name));
   }
+}
+
+SqlException make_missing_user_error(std::string_view name) {
+  return {sqlstate::kInvalidAuthorizationSpecification, fmt::format("user \"{}\" does not exist", name)};
 }
 
 SqlException make_missing_role_error(std::string_view operation, Role required_role, std::string_view user) {

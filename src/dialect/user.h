@@ -18,6 +18,7 @@ struct User {
 void check_user_generation(const std::string& name, std::optional<int64_t> stored_generation,
                            std::optional<int64_t> login_generation);
 
+SqlException make_missing_user_error(std::string_view name);
 SqlException make_missing_role_error(std::string_view operation, Role required_role, std::string_view user);
 // Whether `error` is such an error for the role read_write.
 bool is_missing_write_role(const Error& error);

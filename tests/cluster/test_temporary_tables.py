@@ -1,7 +1,9 @@
 """A temporary table belongs to one session, and is dropped however that ends."""
 
+import psycopg
 import pytest
 
+from support.sql import expect_sqlstate
 from support.waiting import wait_until
 
 
@@ -22,6 +24,50 @@ def test_ordinary_user_creates_a_table_with_derived_constraints(cluster, connect
     with cluster.nodes[0].connect(user=table, password="secret") as user:
         user.execute(f"CREATE TEMPORARY TABLE staged ({columns.format(table)})")
         assert user.execute("INSERT INTO staged (id) VALUES (1), (1) ON CONFLICT DO NOTHING").rowcount == 1
+
+
+@pytest.mark.parametrize("role", ["read_write", "admin"])
+def test_other_session_of_the_same_user_cannot_reach_a_table(cluster, connection, unique_name, role):
+    connection.execute(f"CREATE USER {unique_name} PASSWORD 'secret' ROLE {role}")
+    with (cluster.nodes[0].connect(user=unique_name, password="secret") as owner,
+          cluster.nodes[0].connect(user=unique_name, password="secret") as other):
+        owner.execute("CREATE TEMP TABLE salaries (id SERIAL); INSERT INTO salaries DEFAULT VALUES")
+        [(schema,)] = owner.execute("SELECT nspname FROM pg_namespace WHERE oid = pg_my_temp_schema()")
+        owner.execute(f"TABLE {schema}.salaries")
+        statements = ["TABLE {0}.salaries", 'TABLE "{0}.salaries"', "DELETE FROM {0}.salaries",
+                      "TRUNCATE {0}.salaries", "SELECT setval('{0}.salaries_id_seq', 5)", "ANALYZE {0}.salaries",
+                      "TABLE {0}.salaries\n/*quorate_search_path {0} public */", "CREATE INDEX ON {0}.salaries (id)",
+                      "CREATE TABLE {0}.added (id INT)", "CREATE TABLE pg_temp_.added (id INT)",
+                      "CREATE TEMP TABLE copied AS TABLE {0}.salaries",
+                      'CREATE TEMP TABLE copied AS TABLE "{0}.salaries"']
+        for statement in statements + ([] if role == "admin" else ["DROP TABLE {0}.salaries"]):
+            with expect_sqlstate("42501"):
+                other.execute(statement.format(schema))
+        with owner.transaction():
+            owner.execute("SELECT setval('salaries_id_seq', 10)")
+            owner.execute("INSERT INTO salaries DEFAULT VALUES")
+        assert owner.execute("TABLE salaries").fetchall() == [(1,), (11,)]
+
+
+def test_admin_changes_a_table_that_a_temporary_view_of_another_session_reads(cluster, connection, table):
+    with cluster.nodes[0].connect() as owner:
+        owner.execute(f"""CREATE TEMP TABLE staged (id INT);
+                          CREATE TEMP VIEW joined AS SELECT value FROM staged JOIN {table} USING (id)""")
+        connection.execute(f"ALTER TABLE {table} RENAME value TO note; ALTER TABLE {table} RENAME TO {table}_2")
+        assert owner.execute("TABLE joined").fetchall() == []
+
+
+def test_permanent_table_may_have_the_prefix_of_a_temporary_schema(connection):
+    connection.execute("CREATE TABLE pg_temp_readings AS SELECT 1 AS id; ANALYZE pg_temp_readings")
+    assert connection.execute("TABLE pg_temp_readings").fetchall() == [(1,)]
+
+
+def test_ordinary_user_analyzes_only_its_temporary_tables(cluster, connection, table):
+    connection.execute(f"CREATE USER {table} PASSWORD 'secret'")
+    with cluster.nodes[0].connect(user=table, password="secret") as user:
+        user.execute("CREATE TEMP TABLE staged (id INT); ANALYZE staged (id)")
+        with expect_sqlstate("42501"):
+            user.execute(f"ANALYZE staged (id), {table}")
 
 
 def test_tables_are_dropped_after_their_user_is(start_cluster):
@@ -60,6 +106,8 @@ def test_tables_are_dropped_after_a_partition(start_cluster):
                 connection.execute("CREATE TEMP TABLE staged AS SELECT 1 AS id")
             cluster.control("isolate c1")
             wait_until(lambda: not follower.is_healthy(), "c1 cannot serve")
+        with pytest.raises(psycopg.OperationalError):
+            follower.connect()  # A write that was submitted before it has been refused by now.
         cluster.control("heal")
         wait_until(lambda: count_temporary_schemas(master) == 1, "the ended session's schema is dropped")
         wait_until(follower.is_healthy, "c1 can serve")

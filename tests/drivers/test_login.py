@@ -131,7 +131,7 @@ def test_user_changes_the_password_of_current_user(cluster, connection, unique_n
     "DO $$ BEGIN IF false THEN CREATE ROLE clerk LOGIN PASSWORD 'hidden'; END IF; END $$",
     "DO 'BEGIN ALTER /* the */ USER admin WITH PASSWORD ''hidden''; END'",
     "DO $$ BEGIN EXECUTE format('ALTER ROLE %I PASSWORD %L', 'admin', 'hidden'); END $$",
-    "CREATE PROCEDURE reset() AS $$ ALTER USER admin PASSWORD 'hidden' $$"])
+    "CREATE FUNCTION clear() RETURNS INT LANGUAGE sql AS $$ ALTER USER admin PASSWORD 'hidden' $$"])
 def test_nested_password_enters_neither_the_log_nor_the_activity(cluster, connection, statement):
     master = cluster.wait_for_master()
     connection.execute("DO $$ BEGIN IF false THEN ALTER TABLE t ALTER role DROP DEFAULT, ADD password TEXT; "

@@ -65,7 +65,7 @@ Task<bool> write_copy_input(DatabaseClient& client, std::shared_ptr<CopyInput> i
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
   const sql::ParsedStatement& parsed = portal->statement->parsed;
-  if (parsed.kind == StatementKind::kDdl || parsed.kind == StatementKind::kCreateProcedure) [[unlikely]]
+  if (parsed.kind == StatementKind::kDdl) [[unlikely]]
     check_nested_password_absent(portal->statement->text);
   context_.activity.start_statement(portal->statement, /*starts_transaction=*/!transaction_.is_open());
   check_transaction_accepts(transaction_, parsed.kind);

@@ -55,7 +55,7 @@ class JobCursor {
       "enqueued_at TIMESTAMPTZ)";
 
   explicit JobCursor(TransactionContext& context)
-      : records_(context.records), visible_key_count_(records_.get_written_key_count()) {}
+      : context_(context), records_(context.records), visible_key_count_(records_.get_written_key_count()) {}
 
   // The index number is the column of the equality that narrows the scan most.
   static void choose_index(sqlite3_index_info& info) {
@@ -124,7 +124,15 @@ class JobCursor {
   // The factor covers the decoded copy in `job_`.
   void charge_page() { charge_.set_bytes(2 * storage::count_value_bytes(page_.records)); }
 
+  // Moves on to the next job that the user may see, unless this is one.
   void load_row() {
+    for (load_job(); !is_at_end() && !may_access_job(context_, job_); load_job()) {
+      context_.inputs.check_interrupt();
+      ++index_;
+    }
+  }
+
+  void load_job() {
     while (is_at_end() && !remaining_kinds_.empty()) {
       const char kind = remaining_kinds_.back();
       page_.records.clear();
@@ -137,6 +145,7 @@ class JobCursor {
     if (!is_at_end()) job_ = decode_job(page_.records[index_].value);
   }
 
+  TransactionContext& context_;
   RecordOverlay& records_;
   const size_t visible_key_count_;  // A scan does not see the jobs that its own statement changes.
   // The last is scanned first. Pending jobs come first, so that a retried job is not seen twice.

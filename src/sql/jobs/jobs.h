@@ -19,6 +19,15 @@ void register_job_view(TransactionContext& context);
 // not pending.
 std::optional<Job> start_job(RecordOverlay& records, int64_t job_id);
 
+// Whether the user of `context` has queued `job`, rather than another user or a dropped one of its name.
+bool is_own_job(const TransactionContext& context, const Job& job);
+inline bool may_access_job(const TransactionContext& context, const Job& job) {
+  return context.role == Role::kAdmin || is_own_job(context, job);
+}
+
+// Call once `context` has the user of the job's name. Throws 28000 unless that user has queued it.
+void limit_job_user(TransactionContext& context, const Job& job);
+
 // Whether an equal job has made the call since `job` was queued, so that `job` needs none.
 bool is_call_redundant(RecordOverlay& records, const Job& job);
 

@@ -113,18 +113,31 @@ TEST_F(JobTest, RunsOnceAsItsUser) {
   EXPECT_EQ(read("SELECT *, job_state(1) FROM t"), "5|ann|committed");
 }
 
-TEST_F(JobTest, GainsNoRoleFromALaterUserOfTheSameName) {
+TEST_F(JobTest, GainsNoRoleFromAPromotion) {
   run_all({"CREATE USER ann ROLE read_write", "CREATE PROCEDURE purge() AS $$ SELECT delete_job(1) $$",
            "CREATE PROCEDURE send() AS $$ SELECT fail('down') $$", "SELECT enqueue('send')"});
   execute_job(1);
   user = "ann";
   EXPECT_EQ(run("SELECT enqueue('purge'), enqueue('put', 5)"), "2|3");
   user = "admin";
-  run_all({"DROP USER ann", "CREATE USER ann ROLE admin"});
+  run_all({"ALTER USER ann ROLE admin"});
   EXPECT_EQ(execute_job(2).result.error.value_or(Error{}).sqlstate, sqlstate::kInsufficientPrivilege);
   run("SELECT retry_job(2)");
   drain_jobs();
   EXPECT_EQ(read("SELECT job_state(1), job_state(2), job_state(3)"), "failed|failed|committed");
+}
+
+TEST_F(JobTest, LaterUserOfTheSameNameJoinsNoJob) {
+  const std::string calls = "SELECT enqueue_unique('put', 5), enqueue_unique('put', 5)";
+  for (const char* expected_ids : {"1|1", "2|2"}) {
+    user = "admin";
+    run_all({"DROP USER IF EXISTS ann", "CREATE USER ann ROLE read_write"});
+    user = "ann";
+    EXPECT_EQ(run(calls), expected_ids);
+  }
+  drain_jobs();
+  user = "admin";
+  EXPECT_EQ(read("SELECT job_state(1), job_state(2)"), "failed|committed");
 }
 
 TEST_F(JobTest, AdminJoinsNoJobFromBeforeThePromotion) {

@@ -74,6 +74,14 @@ RequestRecord decode_request_record(std::string_view value);
 void add_argument(Hasher& hasher, const Value& argument);
 Fingerprint take_fingerprint(Hasher& hasher);
 
+// Converts between a statement's fingerprint and its stored form, for UserAccount::record_generation of its
+// user. So a record matches no request of a later user of the same name, whose ID stays used.
+inline Fingerprint mask_fingerprint(Fingerprint fingerprint, int64_t user_generation) {
+  for (size_t index = 0; index < fingerprint.size(); ++index)
+    fingerprint[index] ^= static_cast<uint8_t>(user_generation >> (8 * index));
+  return fingerprint;
+}
+
 SqlException make_request_reused_error();
 // For a transaction whose first request ID follows a call of setval.
 inline SqlException make_late_request_id_error() {

@@ -2,6 +2,7 @@
 
 #include "sql/direct/btree_page.h"
 #include "sql/long_changes/garbage.h"
+#include "sql/privilege_check.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/tree_sample.h"
 #include "sqlite/sqlite_value.h"
@@ -132,6 +133,14 @@ void analyze_tables(TransactionContext& context, TokenCursor& cursor) {
   Connection& connection = context.connection;
   std::vector<std::string> tables = read_table_names(context, cursor);
   cursor.expect_end();
+  for (const std::string& table : tables) {
+    if (is_temporary_object(table)) {
+      check_temporary_access(context, table);
+    } else {
+      context.check_may_write("ANALYZE of a permanent table", Role::kAdmin);
+    }
+  }
+  if (tables.empty()) context.check_may_write("ANALYZE", Role::kAdmin);
   const bool has_all_tables = tables.empty();
   if (has_all_tables) {
     for (CatalogEntry& table : context.schema.get_store().list_children(0, kTable))

@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/name_qualifier.h"
+#include "sql/privilege_check.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
 #include "sql/schema/object_drop.h"
@@ -32,12 +33,8 @@ bool may_name_temporary_object(const StatementPlan& plan) {
          plan.get_text().find(kTemporarySchemaPrefix) != std::string::npos;
 }
 
-bool is_own_schema(TransactionContext& context, const std::string& name) {
-  if (!is_temporary_name(name)) return false;
-  CatalogStore& store = context.schema.get_store();
-  const std::optional<CatalogEntry> schema = store.find_entry({kSchema}, name);
-  return !schema ||
-         get_owner_oid(*schema) == store.find_entry({kUser}, context.user).value_or(CatalogEntry()).oid;
+bool is_own_schema(const TransactionContext& context, const std::string& name) {
+  return is_temporary_name(name) && name == context.temporary_schema;
 }
 
 void run_drop(TransactionContext& context, std::string_view kind, const std::string& name) {
@@ -71,6 +68,11 @@ void prepare_temporary_schema(TransactionContext& context, const StatementPlan& 
   if (!may_name_temporary_object(plan)) return;
   const std::vector<QualifiedName> names = list_relation_names(plan);
   const std::string& verb = plan.get_parsed().verb;
+  // An admin may drop what a session has left.
+  for (const QualifiedName& name : names) {
+    const std::string stored_name = to_lower(name.get_stored_name());
+    if (is_temporary_object(stored_name) && !verb.starts_with("DROP")) check_temporary_access(context, stored_name);
+  }
   if (names.empty() || !(verb.starts_with("CREATE") || verb.starts_with("ALTER"))) return;
   const std::string& subject_schema = names.front().schema;
   const bool is_temporary = is_temporary_name(subject_schema);

@@ -7,7 +7,7 @@
 
 namespace quorate::sql {
 
-// Whether the role read_write suffices for the schema change `plan`, because it concerns only the user's
+// Whether the role read_write suffices for the schema change `plan`, because it concerns only the session's
 // temporary tables.
 bool changes_only_temporary_tables(TransactionContext& context, const StatementPlan& plan);
 

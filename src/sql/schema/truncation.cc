@@ -28,6 +28,7 @@ void truncate_tables(TransactionContext& context, TokenCursor& cursor) {
     const std::string name = tables[index].name;
     check_not_materialized(tables[index]);
     check_privileges(context, ObjectKind::kTable, name, kTruncate);
+    if (restarts) check_may_restart_sequences(context, tables[index]);
     // Such a trigger may guard a ledger against deletion, and has no counterpart for TRUNCATE.
     if (context.schema.get_traits(name).has_delete_trigger) check_truncate(context.schema, name);
     for (const std::string& child : context.schema.list_referring_tables(name)) {
