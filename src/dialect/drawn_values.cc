@@ -46,9 +46,10 @@ std::optional<int64_t> DrawnValues::find_value(std::string_view counter) const {
   return entry != entries_.end() ? std::optional(entry->value) : std::nullopt;
 }
 
-std::optional<int64_t> DrawnValues::find_last_value() const {
+std::optional<std::string> DrawnValues::find_last_counter() const {
   const auto entry = std::ranges::find_if(entries_.rbegin(), entries_.rend(), &Entry::is_drawn);
-  return entry != entries_.rend() ? std::optional(entry->value) : std::nullopt;
+  return entry != entries_.rend() ? std::optional(fmt::format("serial_{}", entry->counter_number))
+                                  : std::nullopt;
 }
 
 std::string DrawnValues::format_text() const {

@@ -17,7 +17,8 @@ CurrentPrivileges read_current_privileges(TransactionContext& context, const std
   // This schema has no entry until it is changed.
   current.by_oid[kPublicSchemaOid] = get_privileges({kPublicSchemaOid, kSchema}, grantee);
   for (const CatalogEntry& entry : store.list_entries()) {
-    if (const Privileges privileges = get_privileges(entry, grantee); privileges != 0 || entry.kind != kColumn)
+    if (const Privileges privileges = get_privileges(entry, grantee);
+        privileges != 0 || entry.kind != kColumn)
       current.by_oid[entry.oid] = privileges;
   }
   return current;

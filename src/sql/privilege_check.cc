@@ -51,7 +51,8 @@ void check_grantee_privileges(TransactionContext& context, ObjectKind kind, cons
   check_access(context, access, name, privileges, column);
   // The block may have created a temporary object itself, under an OID that another object has got since.
   if (const CurrentPrivileges* current = context.current_privileges.get();
-      current != nullptr && current->needs_checks && access.oid != 0 && !is_temporary_object(name)) [[unlikely]]
+      current != nullptr && current->needs_checks && access.oid != 0 && !is_temporary_object(name))
+      [[unlikely]]
     check_access(context, limit_access(access, *current, name), name, privileges, column);
 }
 
@@ -67,12 +68,13 @@ void check_may_restart_sequences(TransactionContext& context, const CatalogEntry
   using enum ObjectKind;
   if (!context.needs_privilege_checks) return;
   CatalogStore& store = context.schema.get_store();
-  const Grantee grantee =
-      make_grantee(store.find_entry({kUser}, context.user).value(), context.role, store.list_children(0, kUser));
+  const Grantee grantee = make_grantee(store.find_entry({kUser}, context.user).value(), context.role,
+                                       store.list_children(0, kUser));
   if (std::ranges::count(grantee.oids, get_owner_oid(table)) != 0) return;
   const std::vector<CatalogEntry> sequences = store.list_children(table.oid, kSequence);
   if (!grantee.has_grants_only) {
-    for (const CatalogEntry& sequence : sequences) check_privileges(context, kSequence, sequence.name, kUpdate);
+    for (const CatalogEntry& sequence : sequences)
+      check_privileges(context, kSequence, sequence.name, kUpdate);
   } else if (!sequences.empty() ||
              (context.schema.find_table("sqlite_sequence") != nullptr &&
               !context.connection
@@ -87,7 +89,8 @@ std::string remove_unusable_schemas(TransactionContext& context, std::string_vie
   if (!context.needs_privilege_checks) return std::string(path);
   std::vector<std::string> names = parse_search_path(path, "");
   const auto is_unusable = [&](const std::string& name) {
-    return (context.schema.get_object_access(context.user, ObjectKind::kSchema, name).privileges & kUsage) == 0;
+    return (context.schema.get_object_access(context.user, ObjectKind::kSchema, name).privileges & kUsage) ==
+           0;
   };
   if (std::erase_if(names, is_unusable) == 0) return std::string(path);
   if (names.empty()) names.emplace_back();

@@ -1,5 +1,5 @@
-// Enforces what GRANT and REVOKE have stored, and keeps sessions from each other's temporary objects. Plans are
-// shared between users and sessions, so each execution is checked.
+// Enforces what GRANT and REVOKE have stored, and keeps sessions from each other's temporary objects. Plans
+// are shared between users and sessions, so each execution is checked.
 #pragma once
 
 #include "dialect/syntax/search_path.h"
@@ -32,8 +32,8 @@ inline void check_privileges(TransactionContext& context, ObjectKind kind, const
 inline void check_accesses(TransactionContext& context, std::span<const RelationAccess> accesses) {
   for (const auto& [relation, privilege, column] : accesses) {
     // An admin's schema change defines the dependent views of all sessions again.
-    if (is_temporary_object(relation) && !(context.role == Role::kAdmin && context.connection.is_running_ddl()))
-        [[unlikely]]
+    if (is_temporary_object(relation) &&
+        !(context.role == Role::kAdmin && context.connection.is_running_ddl())) [[unlikely]]
       check_temporary_access(context, relation);
     if (context.needs_privilege_checks) [[unlikely]] {
       check_grantee_privileges(context, privilege == kExecute ? ObjectKind::kFunction : ObjectKind::kTable,

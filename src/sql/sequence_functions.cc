@@ -97,8 +97,9 @@ void check_cached_value(TransactionContext& context, const SequenceState& state,
 }
 
 // The expectation makes the master choose the counter of `state`, which has not been drawn from yet.
-Statement make_update(const SequenceProgress& sequences, const std::string& first_counter,
+Statement make_update(const TransactionContext& context, const std::string& first_counter,
                       const SequenceState& state, const SequenceOptions& options) {
+  const SequenceProgress& sequences = context.sequences;
   std::vector<SequenceValue> entries = {get_sequence_name_draw(state.counter),
                                         {std::string(kCallPrefix) + first_counter, state.offset},
                                         {fmt::format("{}{} {}", kRequiredStatePrefix, first_counter,
@@ -110,7 +111,10 @@ Statement make_update(const SequenceProgress& sequences, const std::string& firs
   const int64_t value = is_called ? state.offset : state.offset + options.increment;
   Hasher hasher;
   hasher.add_result({.tag = "SELECT 1", .columns = {{"setval", Type::kInt8}}, .values = {value}});
-  return {.text = "SELECT setval($1, $2, $3)",
+  const std::string text = "SELECT setval($1, $2, $3)";
+  return {.text = context.temporary_schema.empty()
+                      ? text
+                      : append_search_path(text, context.temporary_schema, kPublicSchema),
           .parameters = {first_counter, value, int64_t{is_called}},
           .expectation =
               Expectation{.sequence_values = std::move(entries), .result_digest = hasher.take_digest()}};
@@ -173,9 +177,16 @@ Value get_drawn_value(TransactionContext& context, std::span<Value> arguments) {
   values.merge_values(context.sequences.drawn_values);
   const ColumnSequence* sequence =
       arguments.empty() ? nullptr : &context.schema.get_sequence(get_text(arguments[0]));
-  if (sequence != nullptr) check_privileges(context, ObjectKind::kSequence, sequence->name, kUsage | kSelect);
-  if (const auto value =
-          sequence != nullptr ? values.find_value(sequence->counter) : values.find_last_value())
+  const std::optional<std::string> counter =
+      sequence != nullptr ? sequence->counter : values.find_last_counter();
+  if (sequence != nullptr) {
+    check_privileges(context, ObjectKind::kSequence, sequence->name, kUsage | kSelect);
+  } else if (const auto last = counter && context.needs_privilege_checks
+                                   ? find_sequence(context.schema, *counter)
+                                   : std::nullopt) {
+    check_privileges(context, ObjectKind::kSequence, last->name, kUsage | kSelect);
+  }
+  if (const std::optional<int64_t> value = counter ? values.find_value(*counter) : std::nullopt)
     return *value;
   throw SqlException(
       sqlstate::kObjectNotInPrerequisiteState,
@@ -282,7 +293,7 @@ SequenceChanges accept_changed_sequences(TransactionContext& context) {
     sequences.stored[first_counter] = new_states[first_counter] = state;
     if (context.inputs.is_recording())
       sequences.updates.push_back(
-          make_update(sequences, first_counter, state, context.schema.get_counter_options(first_counter)));
+          make_update(context, first_counter, state, context.schema.get_counter_options(first_counter)));
   }
   return new_states;
 }

@@ -35,8 +35,9 @@ def test_other_session_of_the_same_user_cannot_reach_a_table(cluster, connection
         [(schema,)] = owner.execute("SELECT nspname FROM pg_namespace WHERE oid = pg_my_temp_schema()")
         owner.execute(f"TABLE {schema}.salaries")
         statements = ["TABLE {0}.salaries", 'TABLE "{0}.salaries"', "DELETE FROM {0}.salaries",
-                      "TRUNCATE {0}.salaries", "SELECT setval('{0}.salaries_id_seq', 5)", "ANALYZE {0}.salaries",
-                      "TABLE {0}.salaries\n/*quorate_search_path {0} public */", "CREATE INDEX ON {0}.salaries (id)",
+                      "TRUNCATE {0}.salaries", "SELECT setval('{0}.salaries_id_seq', 5)",
+                      "TABLE {0}.salaries\n/*quorate_search_path {0} public */",
+                      "ANALYZE {0}.salaries", "CREATE INDEX ON {0}.salaries (id)",
                       "CREATE TABLE {0}.added (id INT)", "CREATE TABLE pg_temp_.added (id INT)",
                       "CREATE TEMP TABLE copied AS TABLE {0}.salaries",
                       'CREATE TEMP TABLE copied AS TABLE "{0}.salaries"']
@@ -53,7 +54,8 @@ def test_admin_changes_a_table_that_a_temporary_view_of_another_session_reads(cl
     with cluster.nodes[0].connect() as owner:
         owner.execute(f"""CREATE TEMP TABLE staged (id INT);
                           CREATE TEMP VIEW joined AS SELECT value FROM staged JOIN {table} USING (id)""")
-        connection.execute(f"ALTER TABLE {table} RENAME value TO note; ALTER TABLE {table} RENAME TO {table}_2")
+        connection.execute(f"""ALTER TABLE {table} RENAME value TO note;
+                               ALTER TABLE {table} RENAME TO {table}_2""")
         assert owner.execute("TABLE joined").fetchall() == []
 
 

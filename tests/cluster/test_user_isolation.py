@@ -2,6 +2,7 @@
 
 import contextlib
 
+import psycopg
 import pytest
 
 from support.sql import expect_sqlstate
@@ -14,7 +15,9 @@ def log_in(cluster, connection):
     with contextlib.ExitStack() as stack:
         def create_user(name, role, password="secret"):
             connection.execute(f"CREATE USER {name} PASSWORD '{password}' ROLE {role}")
-            return stack.enter_context(contextlib.closing(cluster.nodes[-1].connect(user=name, password=password)))
+            user = cluster.nodes[-1].connect(user=name, password=password)
+            stack.callback(user.close)
+            return user
 
         yield create_user
 
@@ -77,7 +80,8 @@ def test_request_id_of_a_dropped_user_stays_used_without_its_result(connection, 
 @pytest.mark.parametrize("role, grant, revocation", [
     ("none", "GRANT SELECT ON {0} TO {0}", "REVOKE SELECT ON {0} FROM {0}"),
     ("none", "GRANT SELECT (value) ON {0} TO {0}", "REVOKE SELECT (value) ON {0} FROM {0}"),
-    ("none", "CREATE ROLE {0}_staff; GRANT {0}_staff TO {0}; GRANT ALL ON {0} TO {0}_staff", "DROP ROLE {0}_staff"),
+    ("none", "CREATE ROLE {0}_staff; GRANT {0}_staff TO {0}; GRANT ALL ON {0} TO {0}_staff",
+     "DROP ROLE {0}_staff"),
     ("read_only", "", "ALTER TABLE {0} RENAME TO {0}_renamed; REVOKE ALL ON {0}_renamed FROM {0}"),
     ("admin", "", "ALTER USER {0} ROLE none")], ids=["table", "column", "membership", "renamed", "role"])
 def test_revocation_reaches_an_open_block(connection, table, log_in, opening, role, grant, revocation):
@@ -137,7 +141,8 @@ def test_only_the_owner_restarts_a_sequence(connection, unique_name, log_in, key
 
 def test_search_path_skips_a_schema_without_usage(connection, table, log_in):
     user = log_in(table, "none")
-    connection.execute(f"""CREATE SCHEMA {table}_draft; CREATE TABLE {table}_draft.{table} AS SELECT 7 AS number;
+    connection.execute(f"""CREATE SCHEMA {table}_draft;
+                           CREATE TABLE {table}_draft.{table} AS SELECT 7 AS number;
                            GRANT SELECT ON {table}, {table}_draft.{table} TO {table}""")
     user.execute(f"SET search_path = {table}_draft, public")
     query = f"SELECT current_schema(), (SELECT count(*) FROM {table} WHERE %s)"
@@ -145,3 +150,13 @@ def test_search_path_skips_a_schema_without_usage(connection, table, log_in):
     assert user.execute(f"SELECT id FROM {table} WHERE id = %s", [1]).fetchall() == []
     connection.execute(f"GRANT USAGE ON SCHEMA {table}_draft TO {table}")
     assert user.execute(query, [True]).fetchone() == (f"{table}_draft", 1)
+
+
+def test_lastval_needs_a_privilege_on_its_sequence(connection, unique_name, log_in):
+    user = log_in(unique_name, "none")
+    connection.execute(f"CREATE SEQUENCE {unique_name}; GRANT UPDATE ON {unique_name} TO {unique_name}")
+    user.execute(f"SELECT nextval('{unique_name}')")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match=unique_name):
+        user.execute("SELECT lastval()")
+    connection.execute(f"GRANT USAGE ON {unique_name} TO {unique_name}")
+    assert user.execute("SELECT lastval()").fetchone() == (1,)

@@ -39,14 +39,6 @@ def test_type_needs_usage_on_its_schema(node):
         guest.execute("SELECT 'sad'::private.mood")
 
 
-def test_lastval_needs_a_privilege_on_its_sequence(node):
-    node.query("CREATE SEQUENCE numbers; GRANT UPDATE ON numbers TO guest")
-    with node.connect(user="guest", password="secret") as guest:
-        guest.execute("SELECT nextval('numbers')")
-        with expect_sqlstate("42501"):
-            guest.execute("SELECT lastval()")
-
-
 def test_request_from_loopback_needs_the_token(node):
     assert node.fetch("/metrics")[0] == 401
 

@@ -9,6 +9,7 @@
 #include "execution/master/request_retention.h"
 #include "node/interrupt.h"
 #include "node/read/query_stream.h"
+#include "sql/current_privileges.h"
 #include "sql/locks/lock_probe.h"
 #include "sql/request_ids/request_record.h"
 #include "sqlite/memory_budget.h"
@@ -93,11 +94,13 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   }
   sql::StatementResult read(const std::string& user, const sql::Statement& statement) override {
     const absl::Cleanup end = [this] { end_statement(); };
+    update_privileges(user);
     const auto run = [&] { return start_statement().read_local(user, statement); };
     return attach_stream(has_block_state_ ? run() : run_repeatable(run));
   }
   sql::StatementResult execute(const std::string& user, sql::Statement& statement) override {
     const absl::Cleanup end = [this] { end_statement(); };
+    update_privileges(user);
     // A second attempt would report its calls to the lock probe twice.
     if (std::exchange(has_block_state_, true) || lock_probe_ != nullptr)
       return attach_stream(start_statement().execute_local(user, statement));
@@ -160,6 +163,15 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     statement_started_at_ = Clock::now();
     if (!is_read()) check_count_ = 0;
     return *executor_;
+  }
+
+  // A block's snapshot may predate a revocation.
+  void update_privileges(const std::string& user) {
+    if (use_ != SnapshotUse::kBlock) return;
+    const uint64_t schema_version = pool_.replica_.get_committed_schema_version();
+    if (schema_version == privileges_schema_version_) return;
+    current_privileges_ = pool_.get_privileges(user, schema_version, interrupt_);
+    privileges_schema_version_ = schema_version;
   }
 
   // A suspended query takes the executor with it.
@@ -258,6 +270,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   }
 
   bool is_local() const override { return true; }
+  std::shared_ptr<const sql::CurrentPrivileges> find_current_privileges() override {
+    return current_privileges_;
+  }
   bool try_begin_stream(size_t batch_bytes) override {
     stream_lease_ = QueryStream::try_lease_memory(batch_bytes);
     return stream_lease_ != nullptr;
@@ -360,7 +375,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::shared_ptr<const storage::RecordReader> records_;
   storage::PageTransaction pages_;
   const Index commit_index_ = pages_.get_snapshot().get_index();
-  absl::flat_hash_map<std::string, int64_t> snapshot_counters_;  // By sequence.
+  uint64_t privileges_schema_version_ = pages_.get_snapshot().get_schema_version();
+  std::shared_ptr<const sql::CurrentPrivileges> current_privileges_;  // Null while they are the snapshot's.
+  absl::flat_hash_map<std::string, int64_t> snapshot_counters_;       // By sequence.
   sql::LockProbe* lock_probe_ = nullptr;
   std::unique_ptr<sql::ClusterActivity> activity_;  // Of the running statement.
   std::unique_ptr<MemoryLease> stream_lease_;       // Likewise.
@@ -470,6 +487,25 @@ LocalTransactionOrError ReaderPool::open_transaction(SnapshotRequest request, Bl
   } catch (const SqlException& exception) {
     return exception.get_error();
   }
+}
+
+std::shared_ptr<const sql::CurrentPrivileges> ReaderPool::get_privileges(const std::string& user,
+                                                                         uint64_t schema_version,
+                                                                         Interrupt interrupt) {
+  if (const std::lock_guard lock(privileges_mutex_); schema_version == privileges_schema_version_) {
+    if (const auto found = privileges_by_user_.find(user); found != privileges_by_user_.end())
+      return found->second;
+  }
+  LocalTransactionOrError opened = open_transaction({.interrupt = std::move(interrupt)}, nullptr);
+  if (auto* error = std::get_if<Error>(&opened)) throw SqlException(std::move(*error));
+  std::shared_ptr<const sql::CurrentPrivileges> privileges;
+  std::get<0>(opened)->inspect([&](sql::TransactionContext& context) {
+    privileges = std::make_shared<const sql::CurrentPrivileges>(sql::read_current_privileges(context, user));
+  });
+  const std::lock_guard lock(privileges_mutex_);
+  if (std::exchange(privileges_schema_version_, schema_version) != schema_version)
+    privileges_by_user_.clear();
+  return privileges_by_user_[user] = std::move(privileges);
 }
 
 ReaderPool::ExecutorSlot& ReaderPool::get_executor_slot() {

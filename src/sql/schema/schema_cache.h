@@ -22,6 +22,8 @@ struct UserAccount {
   Role role = Role::kReadWrite;
   std::string scram_verifier;
   int64_t generation = 0;  // How often a user of this name has been dropped.
+  // What its jobs and request records hold: `generation`, or 0 without property::kHasOwnRecords.
+  int64_t record_generation = 0;
   bool can_login = true;
   // Whether it may lack a privilege that its role has. Each of its statements is then checked.
   bool needs_privilege_checks = false;
@@ -30,11 +32,17 @@ struct UserAccount {
 
 // What a user may do with an object.
 struct ObjectAccess {
+  struct Column {
+    int64_t oid = 0;
+    Privileges privileges = 0;
+  };
+
   ObjectKind kind = ObjectKind::kTable;
   Privileges privileges = ~Privileges{0};
   bool has_schema_usage = true;
-  std::map<std::string, Privileges>
-      column_privileges;  // By the name in lower case, of the columns that have any.
+  int64_t oid = 0;  // 0 if it has no entry in the catalog.
+  int64_t schema_oid = 0;
+  std::map<std::string, Column> columns;  // By the name in lower case, of those that have any privilege.
 };
 
 // A sequence's value is `offset` plus the value of `counter` times the increment. See sequence_functions.h.

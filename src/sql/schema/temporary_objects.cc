@@ -71,7 +71,8 @@ void prepare_temporary_schema(TransactionContext& context, const StatementPlan& 
   // An admin may drop what a session has left.
   for (const QualifiedName& name : names) {
     const std::string stored_name = to_lower(name.get_stored_name());
-    if (is_temporary_object(stored_name) && !verb.starts_with("DROP")) check_temporary_access(context, stored_name);
+    if (is_temporary_object(stored_name) && !verb.starts_with("DROP"))
+      check_temporary_access(context, stored_name);
   }
   if (names.empty() || !(verb.starts_with("CREATE") || verb.starts_with("ALTER"))) return;
   const std::string& subject_schema = names.front().schema;
