@@ -11,6 +11,7 @@ namespace quorate::sql {
 
 class LockProbe;
 struct ClusterActivity;
+struct CurrentPrivileges;
 struct SessionActivity;
 
 struct SequenceRange {
@@ -64,6 +65,9 @@ class Environment {
   virtual const ClusterActivity* find_activity() { return nullptr; }
   // Cancels or terminates `session`. Returns false if it is gone.
   virtual bool signal_session(const SessionActivity& /*session*/, bool /*terminates*/) { return false; }
+
+  // Those of the user of a block on its client's node, if the schema has changed since its snapshot.
+  virtual std::shared_ptr<const CurrentPrivileges> find_current_privileges() { return nullptr; }
 
   // Whether the execution is a read or a block on its client's node.
   virtual bool is_local() const { return false; }
