@@ -15,6 +15,8 @@ void Session::allow_query_suspension() {
 
 StatementResult Session::run_plan(std::shared_ptr<StatementPlan> plan, const Statement& statement) {
   const absl::Cleanup end_permission = [&] { context_.may_suspend_query = false; };
+  if (!context_.temporary_schema.empty() || has_search_path(statement.text)) [[unlikely]]
+    context_.temporary_schema = split_search_path(statement.text).temporary_schema;
   StatementResult result = runner_.run_statement(*plan, statement);
   if (context_.suspended_query == nullptr) return result;
   query_ = std::make_unique<SuspendedQuery>(SuspendedQuery{
@@ -48,6 +50,9 @@ void Session::detach_query(storage::PageTransaction& pages, Environment& environ
   context_.connection.replace_pages(pages);
   context_.user = suspended->state.user;
   context_.role = suspended->state.role;
+  context_.needs_privilege_checks = suspended->state.needs_privilege_checks;
+  context_.record_generation = suspended->state.record_generation;
+  context_.temporary_schema = suspended->state.temporary_schema;
   context_.inputs = std::move(query_->inputs);
   context_.inputs.set_environment(environment);
   context_.records.reset(&environment);
