@@ -1,11 +1,9 @@
-"""Known issues of the operator's tools. Each test states the ideal behavior."""
+"""A node that is no member cannot drop its sessions' temporary objects, so the cluster does."""
 
 import psycopg
 import pytest
 
 from support.waiting import wait_until
-
-pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue")]
 
 
 @pytest.mark.parametrize("operation", ["restore", "remove-node"])
@@ -28,4 +26,4 @@ def test_temporary_view_of_a_node_that_is_no_member_is_dropped(deploy, tmp_path,
         except (psycopg.errors.DependentObjectsStillExist, psycopg.OperationalError):
             return False
 
-    wait_until(try_drop_table, "no temporary view depends on the table", 30)
+    wait_until(try_drop_table, "no temporary view depends on the table")
