@@ -94,6 +94,11 @@ void read_option(TokenCursor& cursor, SqlFunction& function) {
 
 SqlFunction parse_sql_function(TokenCursor& cursor) {
   SqlFunction function{read_parameters(cursor)};
+  for (uint32_t index = 0; index < cursor.get_index(); ++index) {
+    if (const Token& token = cursor.get_token(index); token.kind == TokenKind::kParameter)
+      cursor.throw_error(index, sqlstate::kUndefinedParameter,
+                         fmt::format("there is no parameter {}", token.text));
+  }
   read_result_type(cursor, function);
   while (!cursor.is_at_end()) read_option(cursor, function);
   const std::vector<std::string_view> statements = split_statements(function.body);

@@ -24,9 +24,39 @@ namespace {
 // A query block without ORDER BY as the subquery quorate_distinct, with further columns for keys.
 class KeyedSubquery {
  public:
-  KeyedSubquery(const Scope& scope, const TokenCursor& cursor) : block_(*scope.block), cursor_(cursor) {
+  KeyedSubquery(const Scope& scope, const TokenCursor& cursor)
+      : scope_(scope), block_(*scope.block), cursor_(cursor) {
     for (const OutputColumn& output : scope.outputs)
       identities_.push_back(get_identity(*output.expression, cursor));
+  }
+
+  // The select list around the subquery. Call it once, after add_key for all `keys`, and before format_table.
+  // An untyped value moves there, so that a set operation can still type it. With `moves_set_calls`, so does
+  // each set-returning call.
+  std::string format_items(std::span<Expression* const> keys, bool moves_set_calls) {
+    std::vector<std::string> items;
+    for (const OutputColumn& output : scope_.outputs) {
+      Expression& value = *output.expression;
+      std::string text = format_lowered_column(items.size());
+      const bool is_key = std::ranges::any_of(
+          keys, [&](Expression* key) { return get_identity(*key, cursor_) == get_identity(value, cursor_); });
+      if (output.item->expression && !is_key &&
+          ((may_be_untyped(value, cursor_) && !block_.is_distinct) ||
+           (moves_set_calls && has_set_call(value)))) {
+        std::vector<SourceEdit> edits;
+        add_operands(value, edits);
+        text = apply_edits(cursor_, value.range, std::move(edits));
+        item_edits_.push_back({output.item->range, "NULL AS " + quote_identifier(output.name)});
+      }
+      items.push_back(text + " AS " + quote_identifier(output.name));
+    }
+    return fmt::to_string(fmt::join(items, ", "));
+  }
+
+  bool has_set_call(const Expression& value) const {
+    return std::ranges::any_of(scope_.progress.set_call_token_indexes, [&](uint32_t index) {
+      return value.range.begin <= index && index < value.range.end;
+    });
   }
 
   // Returns the reference to the key's column.
@@ -47,15 +77,27 @@ class KeyedSubquery {
   std::string format_table() const {
     const TokenRange items{block_.items.front().range.begin, block_.items.back().range.end};
     return fmt::format("(SELECT {}{}{} {}) AS quorate_distinct ({})", block_.is_distinct ? "DISTINCT " : "",
-                       cursor_.get_text(items), added_items_, cursor_.get_text({items.end, block_.range.end}),
+                       apply_edits(cursor_, items, item_edits_), added_items_,
+                       cursor_.get_text({items.end, block_.range.end}),
                        format_lowered_columns(identities_.size()));
   }
 
  private:
+  // Makes a column of each largest part of `value` that has no set-returning call.
+  void add_operands(Expression& value, std::vector<SourceEdit>& edits) {
+    if (has_set_call(value)) {
+      for (Expression* child : list_children(value)) add_operands(*child, edits);
+    } else if (value.kind != ExpressionKind::kLiteral && !may_be_untyped(value, cursor_)) {
+      edits.push_back({value.range, add_key(&value)});
+    }
+  }
+
+  const Scope& scope_;
   const QueryBlock& block_;
   const TokenCursor& cursor_;
   std::vector<size_t> identities_;  // Of the columns.
   std::string added_items_;
+  std::vector<SourceEdit> item_edits_;
 };
 
 }  // namespace
@@ -74,14 +116,14 @@ void lower_ties(const Scope& scope, std::span<Expression* const> ordering_keys, 
   if (equals_ignoring_case(count, "NULL"))
     cursor.throw_error(block.limit->range.begin, sqlstate::kInvalidRowCountInLimitClause,
                        "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+  const std::string items = subquery.format_items(ordering_keys, /*moves_set_calls=*/false);
   restart_translation(
       cursor,
       {{{block.range.begin, end_index},
         fmt::format(
             R"(SELECT {0} FROM (SELECT *, rank() OVER (ORDER BY {1}) AS quorate_rank FROM {2}) AS quorate_distinct )"
             R"(WHERE "?is_within_limit"(quorate_rank - coalesce(CAST({4} AS bigint), 0), CAST({3} AS bigint)) ORDER BY {1} OFFSET {4})",
-            format_renamed_columns(scope.outputs), fmt::join(ordering, ", "), subquery.format_table(), count,
-            offset)}});
+            items, fmt::join(ordering, ", "), subquery.format_table(), count, offset)}});
 }
 
 void lower_distinct_on(const Scope& scope, std::span<Expression* const> distinct_keys,
@@ -109,11 +151,20 @@ void lower_distinct_on(const Scope& scope, std::span<Expression* const> distinct
   // Without ORDER BY, PostgreSQL returns the rows in the order of the keys, and applications rely on it.
   const std::string inner_ordering =
       ordering_keys.empty() ? fmt::format(" ORDER BY {}", fmt::join(ordering, ", ")) : "";
+  // After ORDER BY, PostgreSQL expands the set-returning calls last, unless a key has one.
+  std::vector<Expression*> keys(distinct_keys.begin(), distinct_keys.end());
+  keys.insert(keys.end(), ordering_keys.begin(), ordering_keys.end());
+  const bool moves_set_calls =
+      !ordering_keys.empty() && !scope.progress.set_call_token_indexes.empty() &&
+      std::ranges::none_of(keys, [&](const Expression* key) { return subquery.has_set_call(*key); });
+  if (moves_set_calls && !block.terms.empty())
+    cursor.throw_unsupported(block.range.begin, "a set-returning function beside DISTINCT ON and GROUP BY",
+                             "Call it in an enclosing query.");
+  const std::string items = subquery.format_items(keys, moves_set_calls);
   std::string text = fmt::format(
       "SELECT {} FROM (SELECT *, row_number() OVER (PARTITION BY {} ORDER BY {}) AS quorate_rank FROM {}{}) "
       "AS quorate_distinct WHERE quorate_rank = 1",
-      format_renamed_columns(scope.outputs), fmt::join(partition, ", "), fmt::join(ordering, ", "),
-      subquery.format_table(), inner_ordering);
+      items, fmt::join(partition, ", "), fmt::join(ordering, ", "), subquery.format_table(), inner_ordering);
   if (ordering_keys.empty()) restart_translation(cursor, {{block.range, text}});
   text += fmt::format(" ORDER BY {}", fmt::join(ordering, ", "));
   restart_translation(cursor, {{{block.range.begin, block.ordering_terms.back().range.end}, text}});

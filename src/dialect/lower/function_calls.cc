@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
+#include <map>
+
 #include "base/sqlstate.h"
 #include "dialect/catalog/enums.h"
 #include "dialect/catalog/name_qualifier.h"
@@ -15,12 +17,14 @@
 #include "dialect/signatures/casts.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/signatures/volatility.h"
+#include "dialect/syntax/lowered_aliases.h"
 #include "dialect/syntax/lowering.h"
-#include "dialect/syntax/object_positions.h"
+#include "dialect/syntax/parsed_names.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/translator.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -37,18 +41,22 @@ class Inliner {
         name_(split_stored_name(schema, entry.name).name),
         function_(parse_sql_function(entry)),
         query_(NameQualifier(schema).qualify_body(function_, caller)),
-        body_(query_) {
+        body_(query_),
+        names_(parse_names(body_, TextSyntax::kStatement)) {
     const std::string result_name =
         function_.result_sql.empty() || parse_written_type(function_.result_sql).type != Type::kUnknown
             ? ""
             : read_stored_name(function_.result_sql);
     if (const Table* table = result_name.empty() ? nullptr : schema.find_table(result_name)) {
+      returns_table_row_ = true;
       for (const TableColumn& column : table->columns)
         function_.result_columns.push_back({column.name, format_written_type(schema, column.type)});
     }
   }
 
   const SqlFunction& get_function() const { return function_; }
+
+  bool is_scalar() const { return !returns_table_row_ && function_.result_columns.size() < 2; }
 
   // Appends the defaults, and converts all. Returns false if the number of `arguments` does not suit.
   bool bind_arguments(std::vector<std::string> arguments) {
@@ -70,21 +78,19 @@ class Inliner {
     std::vector<std::string> items;
     for (const FunctionParameter& column : columns) {
       names.push_back(fmt::format("c{}", names.size()));
-      items.push_back(format_cast("quorate_result." + names.back(), column.type_sql) + " AS " +
-                      quote_identifier(column.name));
+      items.push_back(format_cast("quorate_result." + names.back(), column.type_sql, returns_table_row_) +
+                      " AS " + quote_identifier(column.name));
     }
     std::vector<std::string> parameters;
     parameters.reserve(arguments_.size());
     for (size_t index = 0; index < arguments_.size(); ++index)
       parameters.push_back(arguments_[index] + " AS " + get_parameter_name(index));
     // As in PostgreSQL, a column of the query hides a parameter of the same name.
-    const std::string source = parameters.empty()
-                                   ? ""
-                                   : fmt::format("(SELECT {}) AS {}, LATERAL ", fmt::join(parameters, ", "),
-                                                 quote_identifier(name_));
-    const auto get_reference = [&](size_t index) {
-      return quote_identifier(name_) + "." + get_parameter_name(index);
-    };
+    const std::string alias = quote_identifier(std::string(kArgumentsAliasPrefix) + name_);
+    const std::string source =
+        parameters.empty() ? ""
+                           : fmt::format("(SELECT {}) AS {}, LATERAL ", fmt::join(parameters, ", "), alias);
+    const auto get_reference = [&](size_t index) { return alias + "." + get_parameter_name(index); };
     if (parameters.empty() || function_.returns_set || columns.size() > 1) {
       return fmt::format("(SELECT {} FROM {}({}) AS quorate_result ({}) WHERE {}{})", fmt::join(items, ", "),
                          source, format_body(0, get_reference, false), fmt::join(names, ", "),
@@ -93,20 +99,13 @@ class Inliner {
     return fmt::format(
         "(SELECT (SELECT {} FROM ({}) AS quorate_result (c0) LIMIT 1) AS {} FROM (SELECT {}) AS {} WHERE {})",
         items.front(), format_body(0, get_reference, false), quote_identifier(columns.front().name),
-        fmt::join(parameters, ", "), quote_identifier(name_), format_condition(get_reference));
+        fmt::join(parameters, ", "), alias, format_condition(get_reference));
   }
 
   // An expression without a subquery suits an index or a check, and may have an aggregate as an argument.
   bool is_expression() const {
     if (!body_.get_token(0).is("SELECT") || function_.returns_set || !is_plain_expression()) return false;
-    std::vector<size_t> use_counts(arguments_.size(), function_.is_strict ? 1 : 0);
-    format_body(
-        1,
-        [&](size_t index) {
-          ++use_counts[index];
-          return std::string();
-        },
-        true);
+    const std::vector<size_t> use_counts = count_uses();
     for (size_t index = 0; index < arguments_.size(); ++index) {
       if (use_counts[index] != 1 && is_volatile(arguments_[index])) return false;
     }
@@ -132,14 +131,38 @@ class Inliner {
                      : format_rows(name_);
     const auto get_argument = [&](size_t index) { return arguments_[index]; };
     const std::string value = format_cast(format_body(1, get_argument, true), function_.result_sql);
+    // An aggregate groups the caller's query even if the function does not read it.
+    std::string condition = function_.is_strict ? format_condition(get_argument) : "";
+    const std::vector<size_t> use_counts = count_uses();
+    for (size_t index = 0; index < arguments_.size(); ++index) {
+      if (use_counts[index] == 0 && has_token(arguments_[index], is_aggregate_call))
+        condition +=
+            fmt::format("{}({} IS NULL OR true)", condition.empty() ? "" : " AND ", arguments_[index]);
+    }
     return fmt::format(R"("?named"({}, {}))",
-                       function_.is_strict
-                           ? fmt::format("CASE WHEN {} THEN {} END", format_condition(get_argument), value)
-                           : value,
+                       condition.empty() ? value : fmt::format("CASE WHEN {} THEN {} END", condition, value),
                        quote_literal(name_));
   }
 
  private:
+  static bool is_aggregate_call(const Token& name, const Token& next) {
+    return next.is("(") && name.is_identifier() &&
+           has_signature_trait(to_lower(unquote_token(name)), kAggregate);
+  }
+
+  // By parameter, in a function that is an expression.
+  std::vector<size_t> count_uses() const {
+    std::vector<size_t> use_counts(arguments_.size(), function_.is_strict ? 1 : 0);
+    format_body(
+        1,
+        [&](size_t index) {
+          ++use_counts[index];
+          return std::string();
+        },
+        true);
+    return use_counts;
+  }
+
   bool is_volatile(std::string_view text) const {
     return find_volatility(text, schema_) != Volatility::kNone;
   }
@@ -149,14 +172,18 @@ class Inliner {
     return read_object_name(cursor);
   }
 
-  // A function ignores the modifiers of its types.
-  static std::string format_cast(std::string_view value, const std::string& type_sql) {
+  // A function ignores the modifiers of its types, except in a table's row. A cast to a length would cut a
+  // text.
+  static std::string format_cast(std::string_view value, const std::string& type_sql,
+                                 bool is_in_table_row = false) {
     const Type type = parse_written_type(type_sql).type;
     if (type_sql.empty()) return std::string(value);
     return fmt::format("CAST({} AS {})", value,
-                       type == Type::kUnknown ? type_sql
-                       : type == Type::kChar  ? "bpchar"
-                                              : format_type_name({type}));
+                       type == Type::kUnknown || (is_in_table_row && !is_text_type(type) &&
+                                                  !is_text_type(get_element_type(type)))
+                           ? type_sql
+                       : type == Type::kChar ? "bpchar"
+                                             : format_type_name({type}));
   }
 
   std::string get_parameter_name(size_t index) const {
@@ -171,13 +198,12 @@ class Inliner {
     skip_terms_until(cursor, {",", "AS", "FROM", "WHERE", "UNION", "EXCEPT", "INTERSECT", "GROUP", "HAVING",
                               "ORDER", "LIMIT", "OFFSET", "DISTINCT"});
     return cursor.is_at_end() &&
-           !has_token(query_.substr(body_.get_offset(body_.get_token(1))),
-                      [](const Token& token, const Token& next) {
-                        const std::string name = to_lower(token.text);
-                        return token.is_any({"SELECT", "VALUES", "TABLE", "OVER"}) ||
-                               (next.is("(") && (has_signature_trait(name, kAggregate) ||
-                                                 has_signature_trait(name, kReturnsRows)));
-                      });
+           !has_token(query_.substr(body_.get_offset(body_.get_token(1))), [](const Token& token,
+                                                                              const Token& next) {
+             const std::string name = to_lower(token.text);
+             return token.is_any({"SELECT", "VALUES", "TABLE", "OVER"}) || is_aggregate_call(token, next) ||
+                    (next.is("(") && has_signature_trait(name, kReturnsRows));
+           });
   }
 
   std::string format_condition(absl::FunctionRef<std::string(size_t)> get_parameter) const {
@@ -193,7 +219,7 @@ class Inliner {
                           bool replaces_names) const {
     std::vector<SourceEdit> edits;
     // A common table of the caller must not hide a table.
-    for (const auto& [index, role, has_schema] : list_object_positions(body_)) {
+    for (const auto& [index, role, has_schema] : names_.objects) {
       const Token& name = body_.get_token(index);
       if (role == NameRole::kRelation && !has_schema &&
           schema_.find_catalog_entry({ObjectKind::kTable, ObjectKind::kView}, unquote_token(name)))
@@ -203,16 +229,15 @@ class Inliner {
       const Token& token = body_.get_token(index);
       if (token.kind == TokenKind::kParameter)
         edits.push_back({{index, index + 1}, get_parameter(get_parameter_number(body_, index) - 1)});
-      const FunctionParameter* parameter = replaces_names && token.is_identifier()
-                                               ? find_by_name(function_.parameters, unquote_token(token))
-                                               : nullptr;
-      if (parameter == nullptr || body_.get_token(index + 1).is_any({"(", ".", "=>"}) ||
-          body_.get_token(index + 1).kind == TokenKind::kString ||
-          body_.get_token(index - 1).is_any({"::", "AS"}) ||
-          (body_.get_token(index - 2).is("EXTRACT") && body_.get_token(index + 1).is("FROM")))
-        continue;
-      edits.push_back({{body_.get_token(index - 1).is(".") ? index - 2 : index, index + 1},
-                       get_parameter(parameter - function_.parameters.data())});
+    }
+    std::map<uint32_t, TokenRange> references;  // The parser may read a text twice.
+    for (const ReferenceUse& use : names_.columns) {
+      if (replaces_names) references.emplace(use.range.begin, use.range);
+    }
+    for (const auto& [index, range] : references) {
+      if (const auto* parameter =
+              find_by_name(function_.parameters, unquote_token(body_.get_token(range.end - 1))))
+        edits.push_back({range, get_parameter(parameter - function_.parameters.data())});
     }
     return apply_edits(body_, {begin, body_.get_token_count()}, std::move(edits));
   }
@@ -222,6 +247,8 @@ class Inliner {
   SqlFunction function_;
   const std::string query_;
   TokenCursor body_;
+  const ParsedNames names_;
+  bool returns_table_row_ = false;
   std::vector<std::string> arguments_;
 };
 
@@ -286,30 +313,56 @@ void check_changing_tables(const Expression& call, std::span<const Table* const>
     rows = fmt::format(
         "(SELECT quorate_row.* FROM (SELECT 1) AS quorate_one LEFT JOIN LATERAL {} AS quorate_row ON true)",
         rows);
+  if (inliner.is_scalar()) rows = fmt::format("(SELECT * FROM {} AS {})", rows, kScalarRowsAlias);
   restart_translation(cursor,
                       {{call.range, fmt::format("{}{}{}", previous.is("LATERAL") ? "" : "LATERAL ", rows,
                                                 has_alias ? "" : " AS " + quote_identifier(name))}});
 }
 
+// What a call names. `qualifier` is its schema, with the path that NameQualifier::mark_function_calls adds.
+struct Callee {
+  Callee(const Expression& call, const TokenCursor& cursor)
+      : has_schema(cursor.get_token(call.token_index - 1).is(".") && call.range.begin < call.token_index),
+        qualifier(has_schema ? fold_identifier(cursor.get_token(call.token_index - 2))
+                             : std::string(kPublicSchema)),
+        name{std::string(split_search_path(qualifier).text),
+             fold_identifier(cursor.get_token(call.token_index))} {}
+
+  std::optional<CatalogEntry> find_entry(Schema& schema) const {
+    return schema.find_catalog_entry({ObjectKind::kFunction}, name.get_stored_name());
+  }
+
+  bool has_schema;
+  std::string qualifier;
+  QualifiedName name;
+};
+
 }  // namespace
 
-void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor,
+bool has_set_returning_call(const Expression& expression, Schema& schema, const TokenCursor& cursor) {
+  if (expression.kind == ExpressionKind::kFunction) {
+    const Callee callee(expression, cursor);
+    if (has_signature_trait(to_lower(callee.name.name), kReturnsRows)) return true;
+    if (const auto entry = callee.find_entry(schema); entry && parse_sql_function(*entry).returns_set)
+      return true;
+  }
+  return std::ranges::any_of(expression.operands, [&](const Expression& operand) {
+    return has_set_returning_call(operand, schema, cursor);
+  });
+}
+
+bool lower_function_call(Expression& call, bool has_set_argument, Schema& schema, const TokenCursor& cursor,
                          std::span<const std::string> changing_tables,
                          std::vector<RelationAccess>& accesses) {
-  const bool has_schema =
-      cursor.get_token(call.token_index - 1).is(".") && call.range.begin < call.token_index;
-  // See NameQualifier::mark_function_calls.
-  const std::string qualifier =
-      has_schema ? fold_identifier(cursor.get_token(call.token_index - 2)) : std::string(kPublicSchema);
-  const TextWithPath caller = split_search_path(qualifier);
-  const QualifiedName name{std::string(caller.text), fold_identifier(cursor.get_token(call.token_index))};
-  if (name.schema == "pg_catalog" || name.schema == "information_schema") return;
-  const std::optional<CatalogEntry> entry =
-      schema.find_catalog_entry({ObjectKind::kFunction}, name.get_stored_name());
+  const Callee callee(call, cursor);
+  const QualifiedName& name = callee.name;
+  const TextWithPath caller = split_search_path(callee.qualifier);
+  if (name.schema == "pg_catalog" || name.schema == "information_schema") return false;
+  const std::optional<CatalogEntry> entry = callee.find_entry(schema);
   // A dump qualifies the functions of an extension, which are built in here.
-  if (!entry && has_schema && !find_signatures(to_lower(name.name)).empty())
+  if (!entry && callee.has_schema && !find_signatures(to_lower(name.name)).empty())
     restart_translation(cursor, {{{call.range.begin, call.token_index}, ""}});
-  if (!entry) return;
+  if (!entry) return false;
   Inliner inliner(*entry, schema, caller);
   std::vector<std::string> arguments;
   arguments.reserve(call.operands.size());
@@ -317,7 +370,12 @@ void lower_function_call(const Expression& call, Schema& schema, const TokenCurs
   if (!inliner.bind_arguments(std::move(arguments)) ||
       !accepts_arguments(inliner.get_function(), call.operands) || call.window != nullptr ||
       call.is_distinct || !call.clauses.empty() || !call.ordering_terms.empty())
-    return;
+    return false;
+  if (has_set_argument) {
+    call.type = {remove_modifiers(parse_written_type(inliner.get_function().result_sql)), false,
+                 Typing::kLoose};
+    return true;
+  }
   // Otherwise a name that the query lacks could bind to a column of the caller.
   const std::string translation = check_function_query(*entry, schema, caller);
   if (inliner.get_function().volatility == 'v' && !inliner.is_expression())

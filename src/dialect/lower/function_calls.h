@@ -14,9 +14,15 @@ namespace quorate::sql {
 inline constexpr std::string_view kFunctionResultAlias = "quorate_result";
 
 // Restarts the translation if `call` is that of a user's function, or has the schema public. Otherwise it
-// returns. The statement may already have changed `changing_tables` when the call runs.
-void lower_function_call(const Expression& call, Schema& schema, const TokenCursor& cursor,
+// returns false. The statement may already have changed `changing_tables` when the call runs.
+//
+// A set-returning call in the arguments must move to FROM first. So with `has_set_argument`, it only types a
+// call of a user's function, and returns true.
+bool lower_function_call(Expression& call, bool has_set_argument, Schema& schema, const TokenCursor& cursor,
                          std::span<const std::string> changing_tables, std::vector<RelationAccess>& accesses);
+
+// Whether `expression` has a set-returning call outside its subqueries, of a built-in or a user's function.
+bool has_set_returning_call(const Expression& expression, Schema& schema, const TokenCursor& cursor);
 
 // Translates a call of the function with NULL arguments, under the path of `caller`. Throws SqlException if
 // its query is invalid. Returns the translation.

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "base/sqlstate.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/grouping.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -14,6 +16,12 @@ class GroupingSetLowering {
  public:
   GroupingSetLowering(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor)
       : scope_(scope), block_(*scope.block), cursor_(cursor) {
+    // A subquery that this lowering has already changed must not hide the alias.
+    while (has_name(cursor.get_text({block_.range.begin, get_end_index()}), alias_)) alias_ += "_outer";
+    for (const auto* uses : {&scope.progress.grouped_uses, &scope.progress.key_uses}) {
+      for (const ColumnUse& use : *uses)
+        column_identities_.emplace(use.token_index, use.column->get_identity());
+    }
     std::vector<size_t> key_indexes;  // By term.
     for (Expression* key : keys) {
       if (key->range.end > cursor.get_token_count())
@@ -60,14 +68,62 @@ class GroupingSetLowering {
     restart_translation(
         cursor_,
         {{{block_.items.front().range.begin, end},
-          fmt::format("{} FROM ({}) AS quorate_groups ({}) {} {}", fmt::join(items, ", "), format_union(),
+          fmt::format("{} FROM ({}) AS {} ({}) {} {}", fmt::join(items, ", "), format_union(), alias_,
                       format_lowered_columns(1 + keys_.size() + aggregates_.size()),
                       block_.having ? "WHERE " + apply_edits(cursor_, block_.having->range, edits_) : "",
                       apply_edits(cursor_, {tail_begin, end}, edits_))}});
   }
 
  private:
-  static std::string format_column(size_t index) { return "quorate_groups." + format_lowered_column(index); }
+  std::string format_column(size_t index) const { return alias_ + "." + format_lowered_column(index); }
+
+  uint32_t get_end_index() const {
+    return block_.ordering_terms.empty() ? block_.range.end : block_.ordering_terms.back().range.end;
+  }
+
+  // The identities of the columns of this block that `expression` reads, also in its subqueries.
+  std::vector<size_t> list_columns(const Expression& expression) const {
+    std::vector<size_t> identities;
+    for (auto use = column_identities_.lower_bound(expression.range.begin);
+         use != column_identities_.end() && use->first < expression.range.end; ++use)
+      identities.push_back(use->second);
+    return identities;
+  }
+
+  // Like the text of `expression`, but equal for all references to one column of this block.
+  std::string format_spelling(const Expression& expression) const {
+    std::string text;
+    for (uint32_t index = expression.range.begin; index < expression.range.end; ++index) {
+      const Token& token = cursor_.get_token(index);
+      if (const auto use = column_identities_.find(index); use != column_identities_.end()) {
+        text += fmt::format("@{} ", use->second);
+        while (cursor_.get_token(index + 1).is(".")) index += 2;
+      } else {
+        text += (token.is_identifier() ? fold_identifier(token) : std::string(token.text)) + " ";
+      }
+    }
+    return text;
+  }
+
+  // `expression` equals no key and contains none but columns. If it is another spelling of a key, computing
+  // it from those columns would be wrong in a set that has the key without them.
+  void check_other_spelling(Expression& expression) const {
+    const std::vector<size_t> columns = list_columns(expression);
+    if (sets_.size() == 1 || columns.empty() || skip_parentheses(expression).kind == ExpressionKind::kColumn)
+      return;
+    for (Expression* key : keys_) {
+      const auto lacks_column = [&](const std::set<size_t>& members) {
+        return members.contains(find_key(*key)) && std::ranges::any_of(columns, [&](size_t column) {
+                 return !members.contains(find_key(column));
+               });
+      };
+      if (key->get_type() == expression.get_type() && list_columns(*key) == columns &&
+          std::ranges::any_of(sets_, lacks_column))
+        cursor_.throw_unsupported(expression.range.begin,
+                                  "an expression that resembles a key of a grouping set",
+                                  "Spell it like the key, or compute it in a subquery.");
+    }
+  }
 
   // Returns the number of keys if no key has `identity`.
   size_t find_key(size_t identity) const {
@@ -77,7 +133,13 @@ class GroupingSetLowering {
 
   size_t find_key(Expression& expression) const {
     const auto key = std::ranges::find(keys_, &expression);
-    return key != keys_.end() ? key - keys_.begin() : find_key(get_identity(expression, cursor_));
+    if (key != keys_.end()) return key - keys_.begin();
+    const size_t index = find_key(get_identity(expression, cursor_));
+    if (index < keys_.size() || !has_name(cursor_.get_text(expression.range), "SELECT")) return index;
+    // The identity of a subquery is that of its tokens.
+    return std::ranges::find(keys_, format_spelling(expression),
+                             [&](const Expression* other) { return format_spelling(*other); }) -
+           keys_.begin();
   }
 
   bool is_output(const Expression* expression) const {
@@ -97,7 +159,7 @@ class GroupingSetLowering {
     for (size_t set_index = 0; set_index < sets_.size(); ++set_index) {
       uint32_t mask = 0;
       for (Expression& argument : call.operands) {
-        const size_t index = find_key(get_identity(argument, cursor_));
+        const size_t index = find_key(argument);
         if (index == keys_.size())
           cursor_.throw_error(
               argument.range.begin, sqlstate::kGroupingError,
@@ -120,8 +182,11 @@ class GroupingSetLowering {
                index < keys_.size() &&
                (expression.kind != ExpressionKind::kLiteral || keys_[index] == &expression)) {
       edits_.push_back({expression.range, format_column(1 + index)});
+      if (skip_parentheses(expression).kind != ExpressionKind::kColumn) ++computed_key_count_;
     } else {
+      const size_t earlier_count = computed_key_count_;
       for (Expression* child : list_children(expression)) substitute_columns(*child);
+      if (computed_key_count_ == earlier_count) check_other_spelling(expression);
     }
   }
 
@@ -169,6 +234,9 @@ class GroupingSetLowering {
   const Scope& scope_;
   QueryBlock& block_;
   const TokenCursor& cursor_;
+  std::string alias_ = "quorate_groups";
+  std::map<uint32_t, size_t> column_identities_;  // By the token index of each reference.
+  size_t computed_key_count_ = 0;                 // The substituted keys that are not columns.
   std::vector<Expression*> keys_;
   std::vector<std::set<size_t>> sets_;  // Each holds indexes of `keys_`.
   std::vector<std::string_view> aggregates_;

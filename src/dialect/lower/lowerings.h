@@ -37,6 +37,18 @@ namespace quorate::sql {
 inline constexpr std::string_view kSetAliasPrefix = "quorate_set_";
 inline constexpr char kSetColumnSeparator = '#';
 
+// Whether `value` is a string, a NULL or a parameter, whose type a subquery around it would fix as text.
+bool may_be_untyped(const Expression& value, const TokenCursor& cursor);
+
+// `table` is the subquery that the parser has made of an operand of a set operation, and has `columns`. Moves
+// its untyped values to the select list around it. Returns if it has none.
+void lower_untyped_items(const TableReference& table, const ResolvedColumns& columns,
+                         const TokenCursor& cursor);
+
+// Extends a list of names that is shorter than the `columns` of `table`. Returns if it has none or enough.
+void complete_column_names(const CommonTable& table, const ResolvedColumns& columns,
+                           const TokenCursor& cursor);
+
 // DELETE ... USING becomes a test of the row's key against the join.
 [[noreturn]] void lower_delete_using(const Write& write, const Source& target, const TokenCursor& cursor);
 

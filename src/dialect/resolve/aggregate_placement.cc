@@ -15,9 +15,10 @@ ProgressSnapshot::ProgressSnapshot(const Scope& scope)
 
 void ProgressSnapshot::record_aggregate_call(const Expression& call, const TokenCursor& cursor) const {
   // An aggregate belongs to the innermost statement whose columns it reads. The outermost scope has only a
-  // trigger's rows, which are constants.
+  // trigger's rows, which are constants. So are the arguments of a function.
   auto level = std::ranges::find_if(levels_, [](const Level& candidate) {
-    return candidate.scope->parent != nullptr &&
+    const std::vector<Source>& sources = candidate.scope->sources;
+    return candidate.scope->parent != nullptr && (sources.empty() || !sources.front().has_arguments) &&
            candidate.scope->progress.reference_count != candidate.reference_count;
   });
   if (level == levels_.end()) level = levels_.begin();

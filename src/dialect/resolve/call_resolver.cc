@@ -139,6 +139,22 @@ void check_collation_unused(const Expression& call, const std::string& name, con
                              R"(Add COLLATE "default".)");
 }
 
+bool is_json_aggregate(std::string_view name) {
+  return name == "json_agg" || name == "jsonb_agg";
+}
+
+// Equal values of these types can have different JSON texts, so array_agg must compare them. Returns for any
+// other type.
+void lower_distinct_json_aggregate(const Expression& call, const std::string& name,
+                                   const TokenCursor& cursor) {
+  const Type type = call.operands.front().get_type();
+  if (type != kNumeric && type != kInterval && type != kJsonb) return;
+  restart_translation(cursor,
+                      {{call.range, fmt::format(R"("?named"(to_jsonb(array_agg{}){}, '{}'))",
+                                                cursor.get_text({call.token_index + 1, call.range.end}),
+                                                name == "json_agg" ? "::text::json" : "", name)}});
+}
+
 // Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
 bool accepts_scale_argument(const Expression& call, const Signature& signature) {
   return (signature.sql == "quorate_numeric_sum" || signature.sql == "quorate_numeric_avg") &&
@@ -165,8 +181,12 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   const size_t earlier_set_call_count = scope.progress.set_call_token_indexes.size();
   for (Expression& argument : call.operands) resolve_expression(argument, scope);
   if (call.kind == ExpressionKind::kFunction &&
-      (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty()))
-    lower_function_call(call, context_.schema, cursor_, changing_tables_, context_.accesses);
+      (cursor_.get_token(call.token_index - 1).is(".") || find_signatures(name).empty())) {
+    const bool has_set_argument = scope.progress.set_call_token_indexes.size() != earlier_set_call_count;
+    if (lower_function_call(call, has_set_argument, context_.schema, cursor_, changing_tables_,
+                            context_.accesses))
+      return;
+  }
   const size_t reference_count = scope.progress.reference_count;
   resolve_aggregate_ordering(call, scope);
   if (name.starts_with("?percentile") && reference_count != earlier_reference_count &&
@@ -335,6 +355,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   const bool is_error =
       name == "fail" || (call.kind == ExpressionKind::kOperator &&
                          std::ranges::any_of(call.operands, &ValueType::is_error, &Expression::type));
+  if (call.is_distinct && is_json_aggregate(name)) lower_distinct_json_aggregate(call, name, cursor_);
   // PostgreSQL sorts the input of DISTINCT, and SQLite does not.
   std::string distinct_order;
   if (call.is_distinct && call.ordering_terms.empty() && signature.has_trait(kOrderSensitive)) {
@@ -359,6 +380,8 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (call.is_distinct || signature.has_trait(kComparing)) {
     const std::vector<Expression*> arguments = get_pointers(call.operands);
     if (!signature.has_trait(kAggregate)) adapt_untyped_parameters(arguments, arguments);
+    // Their JSON text would keep equal values apart that differ in scale.
+    if (is_json_aggregate(name) && has_composite_argument) call.operands.front().type = {{kJsonb}};
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
   if (has_strict_typing()) add_width_checks(call, name, signature, rewriter_);

@@ -44,6 +44,7 @@ void Resolver::resolve_common_step(std::span<CommonTable> tables, size_t index, 
   if (table.write != nullptr) {
     std::vector<OutputColumn> outputs;
     ResolvedColumns columns = resolve_write(*table.write, scope);
+    complete_column_names(table, columns, cursor_);
     for (const ResolvedColumn& column : columns) outputs.push_back({column.name});
     const ResolvedColumns names = name_columns(outputs);
     for (size_t column_index = 0; column_index < columns.size(); ++column_index)

@@ -193,7 +193,15 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   // SQLite goes on to an outer table of the same name.
   const bool is_hidden = !qualifier.empty() && context_.typing == Typing::kStrict &&
                          match.source != scope.find_source(qualifier);
-  if (match.column == nullptr || is_hidden) return resolve_sqlite_name(expression, scope);
+  if (match.column == nullptr || (is_hidden && !match.source->has_arguments))
+    return resolve_sqlite_name(expression, scope);
+  // A table of a function's query hides a parameter of its name.
+  for (const Scope* inner = &scope; match.source->has_arguments && qualifier.empty() && inner != match.scope;
+       inner = inner->parent) {
+    if (find_by_name(inner->sources, get_name(expression)) != nullptr &&
+        resolve_whole_row(expression, get_name(expression), scope))
+      return;
+  }
   if (match.is_ambiguous) {
     cursor_.throw_error(
         expression.range.begin, sqlstate::kAmbiguousColumn,
@@ -219,7 +227,8 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   const bool may_be_captured = qualifies_all_names() || has_renamed_columns_ || match.scope != &scope ||
                                clause == Clause::kJoinCondition || clause == Clause::kOrderBy;
   if ((qualifier.empty() ? may_be_captured : !match.source->sql_name.empty()) ||
-      !match.column->substitute.empty() || match.column->has_other_sql_name() || match.source->is_joined) {
+      !match.column->substitute.empty() || match.column->has_other_sql_name() || match.source->is_joined ||
+      match.source->has_arguments) {
     rewriter_.replace_range(expression.range, format_reference(*match.source, *match.column));
   }
 }
@@ -236,6 +245,8 @@ void Resolver::refer_to_column(Expression& reference, const ColumnMatch& match) 
       std::min<size_t>(progress.first_referenced_index, match.source - match.scope->sources.data());
   if (progress.is_after_grouping())
     progress.grouped_uses.push_back({reference.range.begin, match.source, match.column});
+  if (progress.clause == Clause::kGroupBy)
+    progress.key_uses.push_back({reference.range.begin, match.source, match.column});
 }
 
 // Resolves what only SQLite knows: the rowid, and a result column's alias inside an expression.

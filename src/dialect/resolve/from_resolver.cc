@@ -8,6 +8,7 @@
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/view_summary.h"
+#include "dialect/syntax/lowered_aliases.h"
 #include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
@@ -151,6 +152,7 @@ void Resolver::resolve_common_table(CommonTableState& state, const Scope& scope)
     state.columns =
         resolve_query(*state.definition->query, scope, {.is_table = true, .common_table = &state});
   });
+  complete_column_names(*state.definition, *state.columns, cursor_);
   state.is_resolving = false;
   state.has_effect = call_counts_.count_effects() != earlier_counts.count_effects();
   state.fix_columns = nullptr;
@@ -211,6 +213,13 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
     } else {
       source.columns = resolve_query(*table.query, *scope.parent, {.is_table = true});
     }
+    if (table.alias == kSetOperandAlias) lower_untyped_items(table, source.columns, cursor_);
+    if (table.alias.starts_with(kArgumentsAliasPrefix)) {
+      source.has_arguments = true;
+      source.qualified_name = table.alias.substr(kArgumentsAliasPrefix.size());
+    }
+    if (const std::vector<TableReference>& tables = table.query->blocks.front().tables; !tables.empty())
+      source.columns.front().is_row_value = tables.front().alias == kScalarRowsAlias;
     if (source.name.empty()) source.name = fmt::format("quorate_query_{}", table.query->range.begin);
   } else if (!table.row_type_name.empty()) {
     lower_populated_record(table);

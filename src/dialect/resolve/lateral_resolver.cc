@@ -158,7 +158,12 @@ void Resolver::resolve_lateral_query(TableReference& table, Source& source, Scop
   std::optional<InlinedQuery> inlined;
   source.columns =
       resolve_query(*table.query, scope, {.is_table = true, .inlined = may_inline ? &inlined : nullptr});
-  if (scope.progress.reference_count == earlier_reference_count) return;
+  if (scope.progress.reference_count == earlier_reference_count) {
+    // In a join, SQLite keeps the order of a function's query only under a LIMIT.
+    if (!scope.sources.empty() && scope.sources.back().has_arguments)
+      rewriter_.wrap_range(range, "SELECT * FROM (", ") LIMIT -1 OFFSET 0");
+    return;
+  }
   if (call_counts_.effect_count != earlier_counts.effect_count)
     refuse_effect(range.begin, "in an item of FROM that refers to an earlier one");
   const bool is_volatile = call_counts_.volatile_count != earlier_counts.volatile_count;

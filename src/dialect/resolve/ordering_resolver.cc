@@ -44,6 +44,15 @@ const Window* find_base_window(const Window& window, const Scope& scope) {
   return base;
 }
 
+// SQLite takes only a constant, and a function's parameter is a column of an enclosing query.
+void check_frame_offset(Expression& offset, const Scope& scope, const TokenCursor& cursor) {
+  if (offset.kind == ExpressionKind::kColumn && scope.parent != nullptr &&
+      scope.parent->find_column("", unquote_token(cursor.get_token(offset.token_index))).column != nullptr)
+    cursor.throw_unsupported(offset.range.begin,
+                             "a function's parameter or an outer column as the offset of a frame");
+  for (Expression* child : list_children(offset)) check_frame_offset(*child, scope, cursor);
+}
+
 }  // namespace
 
 // PostgreSQL sorts NULL above all values, and SQLite below. An index serves NULLS LAST for only one column,
@@ -216,6 +225,7 @@ void Resolver::resolve_window(Window& window, const Scope& scope) {
 
 void Resolver::resolve_frame_offsets(Window& window, const Scope& scope) {
   std::vector<Expression>& offsets = window.frame_offsets;
+  for (Expression& offset : offsets) check_frame_offset(offset, scope, cursor_);
   resolve_expressions(offsets, {});
   DeclaredType offset_type{Type::kInt8};
   if (window.has_range_frame && !offsets.empty()) {

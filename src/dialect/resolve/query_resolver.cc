@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/enums.h"
 #include "dialect/functions/text.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/grouping.h"
@@ -48,6 +49,26 @@ void check_recursive_types(const Query& query, const ResolvedColumns& fixed, con
             index + 1, format_type_name({first.declared.type}), format_type_name({overall.declared.type})),
         .hint = "Cast the output of the non-recursive term."});
   }
+}
+
+// Writes out the types that a set operation gives to its flexible values, before its operands become
+// subqueries. Returns if it has none.
+void cast_flexible_values(std::span<const std::vector<Expression*>> columns, Coercer& coercer, Schema& schema,
+                          const TokenCursor& cursor) {
+  std::vector<SourceEdit> edits;
+  for (const std::vector<Expression*>& values : columns) {
+    std::vector<Expression*> flexible_values;
+    std::ranges::copy_if(values, std::back_inserter(flexible_values), &Expression::is_flexible);
+    if (flexible_values.empty()) continue;
+    const std::string type =
+        format_written_type(schema, remove_modifiers(coercer.unify_values(values, "UNION").declared));
+    for (const Expression* value : flexible_values) {
+      if (!type.empty())
+        edits.push_back({value->range, fmt::format(R"("?named"(CAST({} AS {}), '?column?'))",
+                                                   cursor.get_text(value->range), type)});
+    }
+  }
+  if (!edits.empty()) restart_translation(cursor, std::move(edits));
 }
 
 }  // namespace
@@ -125,8 +146,10 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     }
   }
   if (const auto block = std::ranges::find_if(query.blocks, &QueryBlock::keeps_duplicates);
-      block != query.blocks.end())
+      block != query.blocks.end()) {
+    cast_flexible_values(result.values, coercer_, context_.schema, cursor_);
     lower_duplicate_preserving_operation(query, block - query.blocks.begin(), result.columns, cursor_);
+  }
   const bool is_recursive = use.common_table != nullptr && use.common_table->columns;
   if (!is_recursive) isolate_set_operands(result);
   unify_columns(query, use, result);

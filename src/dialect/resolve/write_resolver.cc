@@ -6,6 +6,7 @@
 #include "dialect/catalog/sequences.h"
 #include "dialect/catalog/stored_table.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/function_calls.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/lower/view_writes.h"
 #include "dialect/resolve/resolver.h"
@@ -111,10 +112,13 @@ bool fixes_column(const Expression& condition, const std::string& name, const To
 }
 
 // Whether the syntax of `write` shows that it changes at most one row of `table`, which may be null.
-bool changes_one_row(const Write& write, const Table* table, const TokenCursor& cursor) {
+bool changes_one_row(const Write& write, const Table* table, Schema& schema, const TokenCursor& cursor) {
   if (write.source != nullptr) {
     const QueryBlock& block = write.source->blocks.front();
-    return write.source->blocks.size() == 1 && block.rows.size() <= 1 && block.tables.empty();
+    return write.source->blocks.size() == 1 && block.rows.size() <= 1 && block.tables.empty() &&
+           std::ranges::none_of(block.items, [&](const ResultItem& item) {
+             return item.expression && has_set_returning_call(*item.expression, schema, cursor);
+           });
   }
   const QueryBlock& block = write.block;
   if (table == nullptr || !block.tables.empty() || block.conditions.empty()) return write.has_default_values;
@@ -122,6 +126,14 @@ bool changes_one_row(const Write& write, const Table* table, const TokenCursor& 
          std::ranges::all_of(table->columns, [&](const TableColumn& column) {
            return !column.is_key || fixes_column(block.conditions.front(), column.name, cursor);
          });
+}
+
+// A write to a view changes the view's tables.
+void add_changing_tables(const Write& write, Schema& schema, std::vector<std::string>& names) {
+  names.push_back(write.target.name);
+  const Table* target = schema.find_table(write.target.name);
+  if (target == nullptr || target->view_sql.empty()) return;
+  for (const Table* table : list_read_tables(target->view_sql, schema)) names.push_back(table->name);
 }
 
 bool is_star(const ResultItem& item) {
@@ -218,8 +230,9 @@ ResolvedColumns Resolver::resolve_data_statement(const Scope& outer) {
 ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   parser_.apply_lowerings();
   Scope statement_scope{.parent = &outer};
-  const bool is_single_row = changes_one_row(write, context_.schema.find_table(write.target.name), cursor_);
-  if (!is_single_row && !is_stored_) changing_tables_.push_back(write.target.name);
+  if (!is_stored_ &&
+      !changes_one_row(write, context_.schema.find_table(write.target.name), context_.schema, cursor_))
+    add_changing_tables(write, context_.schema, changing_tables_);
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
   if (table.is_materialized)
@@ -278,7 +291,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   scope.progress.clause = Clause::kOther;
   resolve_limits(write.block, statement_scope);
   resolve_assignments(write.assignments, table, scope);
-  if (!is_stored_) changing_tables_.push_back(write.target.name);
+  if (!is_stored_) add_changing_tables(write, context_.schema, changing_tables_);
   ResolvedColumns columns = resolve_returning(write, scope);
   if (!table.view_sql.empty() && !is_stored_) lower_view_write(write, table, context_.schema, cursor_);
   skip_changed_rows(write, target);

@@ -33,6 +33,8 @@ class LiteralExtractor {
       if (result_.text.size() > max_bytes) return std::nullopt;
       // The rows of a compound query take their types from each other, not from the table.
       if (is_insert && token.is_any({"UNION", "EXCEPT", "INTERSECT"})) return std::nullopt;
+      // A result column equals a key of a grouping set only if their literals do.
+      if (token.is_any({"ROLLUP", "CUBE", "GROUPING"})) return std::nullopt;
       track_rows(token);
       if (token.kind == TokenKind::kNumber || token.kind == TokenKind::kString) extract_literal(index);
     }

@@ -1,6 +1,7 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
+#include "dialect/syntax/lowered_aliases.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
@@ -29,6 +30,33 @@ void group_intersections(const std::vector<QueryBlock>& blocks, Rewriter& rewrit
     if (first > 0 && last > first)
       rewriter.wrap_range({blocks[first].range.begin, blocks[last].range.end}, "SELECT * FROM (", ")");
   }
+}
+
+// Joins two lists of ORDER BY, LIMIT or FETCH, OFFSET and locking clauses. Returns nothing if both have one
+// of the first three, which PostgreSQL refuses.
+std::optional<std::string> merge_final_clauses(const TokenCursor& cursor, TokenRange inner,
+                                               TokenRange outer) {
+  enum ClauseKind { kOrder, kOffset, kCount, kLock, kClauseKindCount };
+  std::array<std::string, kClauseKindCount> clauses;
+  for (const TokenRange range : {inner, outer}) {
+    uint32_t begin = range.begin;
+    int depth = 0;
+    for (uint32_t index = range.begin + 1; index <= range.end; ++index) {
+      const Token& previous = cursor.get_token(index - 1);
+      depth += previous.is("(") ? 1 : previous.is(")") ? -1 : 0;
+      if (index < range.end && (depth != 0 || previous.is(".") ||
+                                !cursor.get_token(index).is_any({"LIMIT", "FETCH", "OFFSET", "FOR"})))
+        continue;
+      const Token& keyword = cursor.get_token(begin);
+      const ClauseKind kind = keyword.is("ORDER")    ? kOrder
+                              : keyword.is("OFFSET") ? kOffset
+                              : keyword.is("FOR")    ? kLock
+                                                     : kCount;
+      if (kind != kLock && !clauses[kind].empty()) return std::nullopt;
+      clauses[kind].append(" ").append(cursor.get_text({std::exchange(begin, index), index}));
+    }
+  }
+  return fmt::to_string(fmt::join(clauses, ""));
 }
 
 }  // namespace
@@ -101,13 +129,29 @@ std::unique_ptr<Query> Parser::parse_subquery() {
 QueryBlock Parser::parse_parenthesized_operand(bool is_first) {
   const uint32_t begin = cursor_.get_index();
   const std::unique_ptr<Query> query = parse_subquery();
-  const bool is_only_operand = is_first && !is_set_operator(cursor_.peek_token());
-  const bool has_final_clauses = query->blocks.back().range.end != query->range.end;
-  const bool needs_subquery = !query->common_tables.empty() ||
-                              (is_only_operand ? has_final_clauses && continues_query(cursor_.peek_token())
-                                               : has_final_clauses || query->blocks.size() > 1);
-  const std::string_view text = cursor_.get_text(query->range);
-  add_lowering(begin, needs_subquery ? fmt::format("SELECT * FROM ({})", text) : std::string(text));
+  const TokenRange inner_range{query->blocks.back().range.end, query->range.end};
+  std::string text(cursor_.get_text(query->range));
+  if (!is_first || is_set_operator(cursor_.peek_token())) {
+    const bool needs_subquery =
+        !query->common_tables.empty() || !inner_range.is_empty() || query->blocks.size() > 1;
+    add_lowering(begin,
+                 needs_subquery ? fmt::format("SELECT * FROM ({}) AS {}", text, kSetOperandAlias) : text);
+    return {};
+  }
+  // As in PostgreSQL, the clauses after the parentheses join those inside.
+  const uint32_t outer_begin = cursor_.get_index();
+  QueryBlock outer;
+  parse_order_and_limit(outer);
+  while (cursor_.peek_token().is("FOR")) parse_locking_clause();
+  parse_limit(outer);
+  const std::string_view outer_text = cursor_.get_text(cursor_.get_range_from(outer_begin));
+  const std::optional<std::string> clauses =
+      merge_final_clauses(cursor_, inner_range, cursor_.get_range_from(outer_begin));
+  if (clauses)
+    text = fmt::format("{} {}", cursor_.get_text({query->range.begin, inner_range.begin}), *clauses);
+  const bool needs_subquery = !clauses || !query->common_tables.empty();
+  add_lowering(begin,
+               needs_subquery ? fmt::format("SELECT * FROM ({}) {}", text, clauses ? "" : outer_text) : text);
   return {};
 }
 

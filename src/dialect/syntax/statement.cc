@@ -296,6 +296,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
   } else if (first.is_any({"CREATE", "DROP", "ALTER"})) {
     statement.verb = read_definition_verb(cursor, statement);
     statement.reads_settings |= statement.verb.ends_with(" DATABASE");
+    if (statement.verb == "CREATE FUNCTION") statement.parameter_count = 0;  // Its $n are the function's own.
     if (statement.verb == "CREATE TABLE" && has_locking_clause(cursor)) statement.locking = Locking::kRows;
   } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT", "GRANT", "REVOKE", "DO"})) {
     statement.verb = to_upper(first.text);

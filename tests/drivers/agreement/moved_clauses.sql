@@ -1,0 +1,43 @@
+-- expect: answer
+WITH largest AS (SELECT id FROM expenses WHERE cents > 0 ORDER BY cents DESC LIMIT 3 FOR UPDATE SKIP LOCKED) SELECT id FROM largest ORDER BY id;
+CREATE VIEW sorted AS SELECT id FROM expenses ORDER BY id DESC; SELECT id FROM (SELECT * FROM sorted LIMIT 3) q ORDER BY id;
+SELECT n, row_number() OVER (ORDER BY n) FROM (SELECT * FROM unnest(ARRAY[9, 8, 1, 2]) n LIMIT 2) q;
+SELECT id, (SELECT sum(id) FROM (SELECT id FROM expenses ORDER BY id LIMIT t.id OFFSET t.id - 1) q) FROM t ORDER BY 1;
+SELECT u.n, e.id FROM (SELECT id + 1 AS n FROM users) u, LATERAL (SELECT id FROM expenses ORDER BY id DESC LIMIT u.n) e ORDER BY 1, 2;
+SELECT u.id, t.id FROM users u, t WHERE u.id IN (SELECT id FROM expenses ORDER BY id LIMIT t.id) ORDER BY 1, 2;
+SELECT u.id, t.id FROM users u, t WHERE EXISTS (SELECT FROM expenses e WHERE e.user_id = u.id LIMIT t.id - 1 OFFSET t.id) ORDER BY 1, 2;
+SELECT CASE WHEN status = 'draft' OR status = 'submitted' THEN 'open' ELSE 'closed' END, status, count(*) FROM reports GROUP BY ROLLUP (CASE WHEN status = 'draft' OR status = 'submitted' THEN 'open' ELSE 'closed' END, status);
+SELECT day < '2025-03-01', day, count(*) FROM expenses GROUP BY ROLLUP (day < '2025-03-01', day);
+SELECT (SELECT name FROM users u WHERE u.id = e.user_id), user_id, count(*) FROM expenses e GROUP BY ROLLUP ((SELECT name FROM users u WHERE u.id = user_id), user_id);
+SELECT upper(lower(merchant)), coalesce(category, 'all'), count(*) FROM expenses GROUP BY ROLLUP (lower(merchant), merchant, category);
+SELECT user_id, (SELECT array_agg(total ORDER BY total) FROM (SELECT sum(r.id) AS total FROM reports r GROUP BY ROLLUP (r.user_id) HAVING r.user_id IS NOT DISTINCT FROM e.user_id) q) FROM expenses e GROUP BY ROLLUP (user_id);
+SELECT DISTINCT ON (user_id) id, jsonb_array_elements(details -> 'tags') FROM expenses ORDER BY user_id, id;
+SELECT DISTINCT ON (user_id) *, 10 * generate_series(1, version) + id AS n FROM reports ORDER BY user_id, id DESC;
+SELECT DISTINCT ON (user_id) id, (jsonb_each(details)).key, unnest(string_to_array(merchant, ' ')) FROM expenses ORDER BY user_id, id LIMIT 4;
+SELECT DISTINCT ON (user_id) id, generate_series(1, version) AS n FROM reports ORDER BY user_id, n DESC, id;
+SELECT jsonb_agg(DISTINCT n), json_agg(DISTINCT n ORDER BY n DESC), jsonb_agg(DISTINCT n) FILTER (WHERE false) FROM (VALUES (0.2), (0.2 * 1), (NULL), (5)) v (n);
+SELECT jsonb_agg(DISTINCT n) = '[0.2]', jsonb_agg(DISTINCT j) = '[{"a": 5}]', jsonb_array_length(jsonb_agg(DISTINCT i)), jsonb_agg(DISTINCT ARRAY[n]) = '[[0.2]]', json_array_length(json_agg(DISTINCT (n, 'a'::text))) FROM (VALUES (0.2, '{"a": 5}'::jsonb, interval '1 day'), (0.20, '{"a": 5.00}', '24 hours')) v (n, j, i);
+(SELECT id FROM expenses ORDER BY id LIMIT 3) OFFSET 2;
+(SELECT id FROM expenses OFFSET 2) ORDER BY cents DESC, id FETCH FIRST 2 ROWS ONLY;
+((SELECT id FROM t UNION SELECT id FROM reports LIMIT 3)) ORDER BY 1 DESC;
+(WITH e AS (TABLE expenses) SELECT id FROM e ORDER BY id DESC OFFSET 1) LIMIT 2;
+(SELECT id FROM expenses ORDER BY id LIMIT 2 FOR UPDATE) OFFSET 1;
+(SELECT id, amount FROM expenses ORDER BY id LIMIT 2) UNION ALL (SELECT id, NULL FROM users ORDER BY id LIMIT 2);
+(SELECT '2020-01-01' AS day, *, '1.5' FROM rates ORDER BY rate LIMIT 2) UNION ALL SELECT day, currency, amount, miles FROM expenses;
+SELECT id, amount FROM expenses UNION ALL (SELECT id, $1 FROM users ORDER BY id LIMIT 2) \bind '1.5';
+SELECT id, amount FROM expenses UNION ALL (SELECT DISTINCT ON (user_id) id, NULL FROM reports ORDER BY user_id, id);
+SELECT user_id, amount FROM expenses EXCEPT ALL SELECT id, '12.5' FROM users;
+SELECT NULL, id FROM users INTERSECT ALL SELECT day, 4 FROM expenses;
+WITH totals (k) AS (SELECT id, cents FROM expenses) SELECT * FROM totals ORDER BY k;
+WITH RECURSIVE totals (k) AS (SELECT 1, 5 AS cents UNION ALL SELECT k + 1, cents FROM totals WHERE k < 2) SELECT * FROM totals;
+WITH totals (k) AS (DELETE FROM rates RETURNING *) SELECT k, rate FROM totals ORDER BY k;
+CREATE FUNCTION next_id() RETURNS int LANGUAGE sql AS 'SELECT max(id) + 1 FROM t'; INSERT INTO t (id) SELECT next_id(); SELECT id FROM t ORDER BY 1;
+CREATE FUNCTION codes() RETURNS TABLE (code text) LANGUAGE sql AS 'SELECT currency FROM rates'; SELECT jsonb_agg(c ORDER BY c), jsonb_agg(c.* ORDER BY code) FROM codes() c;
+CREATE FUNCTION thirds() RETURNS SETOF rates LANGUAGE sql AS 'SELECT currency, rate / 3 FROM rates'; SELECT sum(rate) FROM thirds();
+
+-- expect: answer or refusal
+SELECT date(submitted_at), submitted_at, count(*) FROM reports GROUP BY ROLLUP (submitted_at::date, submitted_at);
+SELECT pg_catalog.lower(merchant), merchant, count(*) FROM expenses GROUP BY ROLLUP (lower(merchant), merchant);
+SELECT extract('month' FROM day), day, count(*) FROM expenses GROUP BY ROLLUP (extract(month FROM day), day);
+CREATE FUNCTION next_id() RETURNS int LANGUAGE sql AS 'SELECT max(id) + 1 FROM t'; INSERT INTO t (i, id) SELECT unnest(ARRAY[1, 2]), next_id() ON CONFLICT DO NOTHING RETURNING id;
+CREATE VIEW v AS TABLE t; CREATE FUNCTION next_i() RETURNS bigint LANGUAGE sql AS 'SELECT max(i) + 1 FROM t'; UPDATE v SET i = next_i() RETURNING i;
