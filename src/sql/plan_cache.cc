@@ -168,14 +168,22 @@ std::vector<Column> ProcedurePlan::describe_result(TransactionContext& context) 
   return compile_statement(context, statements_.size() - 1).get_translation().columns;
 }
 
-PlanCache::PlanCache(Schema& schema)
-    : qualifier_(schema), statements_(kStatementCapacity), procedures_(kProcedureCapacity) {}
+PlanCache::PlanCache(Schema& schema, PathFilter filter_path)
+    : qualifier_(schema),
+      filter_path_(std::move(filter_path)),
+      statements_(kStatementCapacity),
+      procedures_(kProcedureCapacity) {}
 
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,
                                                              const std::vector<Type>& declared_types) {
   if (auto plan = find_statement_plan(text, declared_types)) return plan;
-  if (const TextWithPath parts = split_search_path(text); parts.text.size() != text.size())
-    return get_statement_plan(qualifier_.qualify_names(parts), declared_types);
+  if (const TextWithPath parts = split_search_path(text); parts.text.size() != text.size()) {
+    const std::string path = filter_path_(parts.path);
+    std::string qualified = qualifier_.qualify_names({parts.text, parts.temporary_schema, path});
+    // A path that the client has written at the end of its text must not apply.
+    if (has_search_path(qualified)) qualified += ' ';
+    return get_statement_plan(qualified, declared_types);
+  }
   trim_plans();
   auto plan = std::make_shared<StatementPlan>(text, declared_types, &templates_, &byte_count_);
   if (should_cache(*plan)) statements_.insert_entry(plan);

@@ -41,6 +41,9 @@ class ReaderPool final : public TaskQueue {
 
   bool run_task();
   LocalTransactionOrError open_transaction(SnapshotRequest request, BlockPermit permit);
+  // Of a snapshot that has at least `schema_version`. Throws SqlException.
+  std::shared_ptr<const sql::CurrentPrivileges> get_privileges(const std::string& user,
+                                                               uint64_t schema_version, Interrupt interrupt);
   ExecutorSlot& get_executor_slot();
   std::unique_ptr<sql::Executor> take_executor();
   void return_executor(std::unique_ptr<sql::Executor> executor);
@@ -60,6 +63,11 @@ class ReaderPool final : public TaskQueue {
   std::vector<std::unique_ptr<sql::Executor>> idle_executors_;
   std::array<ExecutorSlot, 16> executor_slots_;
   std::atomic<size_t> open_transaction_count_ = 0;
+
+  // The open blocks of one user share them.
+  AdaptiveMutex privileges_mutex_;
+  uint64_t privileges_schema_version_ = 0;
+  std::map<std::string, std::shared_ptr<const sql::CurrentPrivileges>> privileges_by_user_;
 
   PermitQueue slow_reads_;
   PermitQueue slow_block_statements_;
