@@ -53,7 +53,7 @@ def test_generated_statements_have_the_order_of_an_enum(deployment):
 
 def test_renamed_label_keeps_its_position_in_indexes(deployment):
     node = deployment.nodes[0]
-    node.query(ENUM_SCHEMA + "DROP MATERIALIZED VIEW states; ALTER TABLE invoices ALTER states DROP DEFAULT")
+    node.query(ENUM_SCHEMA + "ALTER TABLE invoices ALTER states DROP DEFAULT")
     node.query("""CREATE UNIQUE INDEX unpaid_codes ON invoices (code, state) WHERE state < 'paid';
                   CREATE INDEX paid ON invoices (code) WHERE state > 'sent';
                   INSERT INTO invoices (code, state, states)

@@ -1,5 +1,5 @@
-// What a fingerprint covers of a statement's text. The front end has changed that text in ways that can differ
-// between a request and its retry.
+// What a fingerprint covers of a statement's text. The front end has changed that text in ways that can
+// differ between a request and its retry.
 #pragma once
 
 #include "sql/plan_cache.h"
