@@ -1,6 +1,7 @@
 // Results that are produced in batches, as their client reads them. See journal/long-reads.md.
 #pragma once
 
+#include "base/error.h"
 #include "base/interrupt.h"
 #include "base/memory/memory_pool.h"
 #include "sql/hasher.h"
@@ -35,10 +36,14 @@ MemoryPool& get_portal_pool();
 class StreamDigest {
  public:
   void add_batch(std::span<const Value> values, bool is_last);
+  // `error` has ended the query in place of a batch. It counts as one if a repetition would get it too.
+  void add_error(const Error& error);
   // The query has read more than pages, so that its repetition needs the log.
   void record_side_effect() { has_side_effect_ = true; }
 
   uint64_t get_batch_count() const { return batch_count_; }
+  // Whether it covers the whole result.
+  bool is_complete() const { return is_complete_; }
   Digest get_digest() const { return hasher_.get_digest(); }
   // Makes `expectation` describe those batches.
   void update_expectation(Expectation& expectation) const;
@@ -47,6 +52,7 @@ class StreamDigest {
   Hasher hasher_;
   uint64_t batch_count_ = 0;
   bool has_side_effect_ = false;
+  bool is_complete_ = false;
 };
 
 // Call before `command` is encoded, while none of its streams runs.

@@ -76,7 +76,13 @@ bool Session::read_query_batch(std::vector<Value>& values) {
 
 bool Session::resume_query(std::vector<Value>& values) {
   MemoryBudget::charge_bytes(query_->working_bytes);
-  const bool has_more_rows = read_query_batch(values);
+  bool has_more_rows = false;
+  try {
+    has_more_rows = read_query_batch(values);
+  } catch (const SqlException& exception) {
+    if (query_->digest) query_->digest->add_error(exception.get_error());
+    throw;
+  }
   MemoryBudget::set_result_bytes(0);
   query_->working_bytes = std::max<int64_t>(MemoryBudget::get_used_bytes(), 0);
   if (query_->digest) {
@@ -94,9 +100,13 @@ Digest Session::repeat_streamed_query(const Statement& statement, uint64_t batch
   StreamDigest digest;
   bool has_more_rows = query_ != nullptr;
   digest.add_batch(result.values, !has_more_rows);
-  while (has_more_rows && digest.get_batch_count() < batch_count) {
-    has_more_rows = read_query_batch(result.values);
-    digest.add_batch(result.values, !has_more_rows);
+  try {
+    while (has_more_rows && digest.get_batch_count() < batch_count) {
+      has_more_rows = read_query_batch(result.values);
+      digest.add_batch(result.values, !has_more_rows);
+    }
+  } catch (const SqlException& exception) {
+    digest.add_error(exception.get_error());
   }
   return digest.get_digest();
 }

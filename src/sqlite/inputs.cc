@@ -160,6 +160,7 @@ Inputs Inputs::fork_statement() {
   Inputs fork;
   fork.time_us_ = time_us_;
   fork.statement_time_us_ = statement_time_us_;
+  fork.clock_call_count_ = clock_call_count_;
   fork.statement_generator_ = std::exchange(statement_generator_, std::nullopt);
   return fork;
 }

@@ -108,8 +108,7 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
 }
 
 bool Resolver::QueryResult::skips_locked_rows() const {
-  return !locked_tables.empty() &&
-         std::ranges::max(locked_tables, {}, &LockedTable::wait).wait == LockWait::kSkip;
+  return std::ranges::count(locked_tables, LockWait::kSkip, &LockedTable::wait) != 0;
 }
 
 // The translation is a query that returns no row.
@@ -133,13 +132,20 @@ void Resolver::translate_table_lock() {
 void Resolver::apply_row_locks(const Query& query, const QueryResult& result) {
   const QueryBlock& block = query.blocks.front();
   std::string key_items;
-  std::string arguments =
-      std::to_string(fmt::underlying(std::ranges::max(result.locked_tables, {}, &LockedTable::wait).wait));
-  for (size_t index = 0; index < result.locked_tables.size(); ++index) {
-    const LockedTable& table = result.locked_tables[index];
-    key_items += fmt::format(", {} AS quorate_lock_key_{} ", table.key, index);
-    arguments += fmt::format(", {}, {}, {}, quorate_lock_key_{}", quote_literal(table.name), table.oid,
-                             fmt::underlying(table.mode), index);
+  // One call for each policy. A row that is skipped must neither wait nor fail for its other tables.
+  std::string condition;
+  for (const LockWait wait : {LockWait::kWait, LockWait::kNoWait, LockWait::kSkip}) {
+    std::string arguments;
+    for (size_t index = 0; index < result.locked_tables.size(); ++index) {
+      const LockedTable& table = result.locked_tables[index];
+      if (table.wait != wait) continue;
+      key_items += fmt::format(", {} AS quorate_lock_key_{} ", table.key, index);
+      arguments += fmt::format(", {}, {}, {}, quorate_lock_key_{}", quote_literal(table.name), table.oid,
+                               fmt::underlying(table.mode), index);
+    }
+    if (arguments.empty()) continue;
+    const std::string call = fmt::format("quorate_lock_row({}{})", fmt::underlying(wait), arguments);
+    condition = condition.empty() ? call : fmt::format("CASE WHEN {} THEN {} END", call, condition);
   }
   const uint32_t from_index = block.items.empty() ? block.range.begin + 1 : block.items.back().range.end;
   rewriter_.wrap_range({from_index, from_index + 1}, key_items, "");
@@ -155,7 +161,7 @@ void Resolver::apply_row_locks(const Query& query, const QueryResult& result) {
   rewriter_.wrap_range(
       {block.range.begin, has_inner_limit ? query.range.end : order_end},
       fmt::format("SELECT {} FROM (", fmt::join(items, ", ")),
-      fmt::format("{}) WHERE quorate_lock_row({}) ", has_inner_limit ? "" : " LIMIT -1 OFFSET 0", arguments));
+      fmt::format("{}) WHERE {} ", has_inner_limit ? "" : " LIMIT -1 OFFSET 0", condition));
 }
 
 }  // namespace quorate::sql

@@ -203,6 +203,7 @@ bool has_locking_clause(const TokenCursor& cursor) {
 
 void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
   bool changes_rows = false;
+  bool has_wait_policy = false;
   uint32_t set_index = 0;
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
     const Token& previous = cursor.get_token(index - 1);
@@ -212,13 +213,21 @@ void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
     if (set_index == 0 && token.is("SET")) set_index = index;
     changes_rows |= set_index != 0 || previous.is("DELETE");
     statement.returns_changed_rows |= changes_rows && token.is("RETURNING");
+    statement.has_returning |= token.is("RETURNING");
+    statement.skips_conflicts |= previous.is("DO") && token.is("NOTHING");
+    statement.updates_conflicts |=
+        (previous.is("DO") && token.is("UPDATE")) || (index == 2 && previous.is("OR") && token.is("REPLACE"));
+    statement.calls_nextval |= token.is("(") && previous.is("nextval");
+    has_wait_policy |= statement.locking == Locking::kRows && token.is_any({"NOWAIT", "LOCKED"});
     if (starts_locking_clause(cursor, index - 1)) {
       statement.locking = Locking::kRows;
+      statement.waits_for_update_lock |= token.is_any({"UPDATE", "NO"});
     } else if (token.is("(") && previous.is_identifier() &&
                to_lower(previous.text).find("_advisory_") != std::string::npos) {
       statement.locking = std::max(statement.locking, Locking::kAdvisory);
     }
   }
+  statement.waits_for_update_lock &= !has_wait_policy;
   if (set_index != 0) classify_assignments(cursor, set_index, statement);
 }
 

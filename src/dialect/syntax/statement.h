@@ -183,6 +183,11 @@ struct ParsedStatement {
   bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
   bool reads_assigned_column = false;  // As in SET total = total + 1.
   bool tests_assigned_column = false;  // As in SET state = 'paid' WHERE state = 'new'.
+  bool has_returning = false;
+  bool skips_conflicts = false;    // ON CONFLICT DO NOTHING
+  bool updates_conflicts = false;  // ON CONFLICT DO UPDATE, or OR REPLACE
+  bool calls_nextval = false;
+  bool waits_for_update_lock = false;  // FOR UPDATE or FOR NO KEY UPDATE, without NOWAIT and SKIP LOCKED.
   bool creates_temporary_object = false;
   // Of a query: its calls of set_config, which the session applies before it runs. Empty unless each call is
   // a whole item of a SELECT without FROM, and so is evaluated exactly once.

@@ -30,7 +30,7 @@ class LockServer {
   // Gives `task` its token, with which its connection keeps its locks. Returns false if the write must fail.
   bool admit_write(execution::Task& task, LockFence fence);
   void follow_key_changes(std::span<const sql::KeyChange> changes, Index index) {
-    for (const sql::KeyChange& change : changes) table_.follow_key_change(change, index);
+    for (const sql::KeyChange& change : changes) table_.follow_key_change(change, index, polled_at_);
   }
   // Call after a write has got its entry, and every few milliseconds.
   void poll(TimePoint now);

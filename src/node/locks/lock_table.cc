@@ -67,7 +67,7 @@ void LockTable::release_lock(Owner& owner, const sql::Lock& lock, Index index, T
   }
 }
 
-void LockTable::follow_key_change(const sql::KeyChange& change, Index index) {
+void LockTable::follow_key_change(const sql::KeyChange& change, Index index, TimePoint now) {
   const sql::LockKey old_key{.value = change.old_value, .table_oid = change.table_oid};
   // A later holder of the old key must see that the row no longer has it.
   Index& release_index = get_release_index(old_key);
@@ -88,6 +88,14 @@ void LockTable::follow_key_change(const sql::KeyChange& change, Index index) {
     holder.owner->later_keys[{old_key, holder.mode}].push_back(new_key);
   }
   publish_holders(slot);
+  // The waiters of the new key have new blockers. The newest wait of a cycle fails.
+  std::vector<LockOwner> waiter_ids;
+  for (const Owner* waiter : std::views::reverse(slot.second.waiters)) waiter_ids.push_back(waiter->id);
+  for (const LockOwner id : waiter_ids) {
+    const auto waiter = owners_.find(id);
+    if (waiter != owners_.end() && waiter->second.request) resolve_deadlocks(waiter->second, now);
+  }
+  resume_requests(now);
 }
 
 bool LockTable::Request::has_timed_out(TimePoint now) const {

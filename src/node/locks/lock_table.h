@@ -48,7 +48,7 @@ class LockTable {
   // `index` is at least that of the owner's last write.
   void release(LockOwner owner, const ReleaseLocks& request, Index index, TimePoint now);
   // The entry at or below `index` has changed a row's key. Its holders now also hold the new key.
-  void follow_key_change(const sql::KeyChange& change, Index index);
+  void follow_key_change(const sql::KeyChange& change, Index index, TimePoint now);
   // Call every few milliseconds.
   void expire_waits(TimePoint now);
   // The writes of `load_waiters` wait for a large COPY, and it is unknown for whose. Fails one request that

@@ -166,6 +166,16 @@ TEST_F(LockTableTest, GrantCoversTheWritesBeforeTheStartOfTracking) {
   }
 }
 
+TEST_F(LockTableTest, KeyChangeThatClosesCycleFailsItsWaiter) {
+  lock(1, 1);
+  lock(2, 3);
+  lock(3, 2);
+  lock(1, 3);
+  lock(2, 2);
+  table_.follow_key_change({make_lock(1).key.table_oid, 1, 2}, Index{6}, now_);
+  EXPECT_EQ(format_replies(), "2:deadlock");
+}
+
 TEST_F(LockTableTest, EndedWaitLetsLaterWaitersPass) {
   lock(1, 7, LockMode::kShare);
   acquire(2, {.locks = {make_lock(7)}, .timeout_ms = 50});

@@ -18,11 +18,11 @@ void ReadBarrier::wait(SnapshotRequest request, OnPassed on_passed) {
     const bool is_urgent = by_request_id_.empty();
     lock.unlock();
     if (is_first) on_read_index_needed_(is_urgent);
-  } else if (is_readable(request.min_commit_index)) {
+  } else if (is_readable(request.get_min_index())) {
     lock.unlock();
     on_passed(std::nullopt);
   } else {
-    Reads& reads = by_index_[request.min_commit_index];
+    Reads& reads = by_index_[request.get_min_index()];
     reads.push_back({std::move(request), Clock::now(), std::move(on_passed)});
   }
 }
@@ -36,7 +36,10 @@ void ReadBarrier::finish_requests(uint64_t request_id, Index read_index) {
   std::unique_lock lock(mutex_);
   while (!by_request_id_.empty() && by_request_id_.begin()->first <= request_id) {
     for (Read& read : by_request_id_.begin()->second) {
-      by_index_[std::max(read_index, read.request.min_commit_index)].push_back(std::move(read));
+      read.request.is_linearizable = false;
+      read.request.min_commit_index = std::max(read_index, read.request.min_commit_index);
+      Reads& reads = by_index_[read.request.get_min_index()];
+      reads.push_back(std::move(read));
     }
     by_request_id_.erase(by_request_id_.begin());
   }
@@ -76,9 +79,15 @@ void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
   static auto& gauge = metrics::get_gauge("quorate_waiting_reads", "Reads that wait for an index");
   size_t waiting_count = 0;
   std::vector<std::pair<OnPassed, Error>> expired;
+  Reads reads_without_lease;
   // Returns true if no read is left.
   const auto take_expired = [&](Reads& reads) {
     std::erase_if(reads, [&](Read& read) {
+      if (read.request.lease && read.request.lease->is_lost) {
+        read.request.lease.reset();
+        reads_without_lease.push_back(std::move(read));
+        return true;
+      }
       std::optional<Error> error = poll_interrupt(read.request.interrupt, now);
       if (!error && (is_lagging || now - read.arrived_at > limits::kMaxMasterWait)) {
         error = {
@@ -99,6 +108,7 @@ void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
   }
   gauge.Set(static_cast<double>(waiting_count));
   for (auto& [on_passed, error] : expired) on_passed(std::move(error));
+  for (Read& read : reads_without_lease) wait(std::move(read.request), std::move(read.on_passed));
 }
 
 }  // namespace quorate::node

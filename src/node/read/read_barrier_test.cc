@@ -38,6 +38,18 @@ TEST_F(ReadBarrierTest, LinearizableReadNeedsARequestMadeAfterItArrived) {
   EXPECT_EQ(second, "waiting");
 }
 
+TEST_F(ReadBarrierTest, IndexOfLockIsAwaitedOnlyWhileItsLeaseLasts) {
+  const auto lease = std::make_shared<LockLease>();
+  const std::string& state =
+      start_read({.is_linearizable = false, .min_commit_index = {11}, .lease = lease, .lock_index = {60}});
+  barrier_.expire_reads(Clock::now(), /*is_lagging=*/false);
+  lease->is_lost = true;
+  barrier_.expire_reads(Clock::now(), /*is_lagging=*/false);
+  EXPECT_EQ(state, "waiting");
+  barrier_.set_applied_index({11});
+  EXPECT_EQ(state, "passed");
+}
+
 TEST(ReadRequestTest, IsUrgentUnlessAnotherIsOpen) {
   std::vector<bool> urgencies;
   ReadBarrier barrier([&](bool is_urgent) { urgencies.push_back(is_urgent); });

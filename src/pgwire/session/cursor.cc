@@ -28,6 +28,15 @@ bool CursorFetch::is_in_memory() const {
 }
 
 bool CursorFetch::read_batch(std::vector<sql::Value>& values, const Interrupt& interrupt) {
+  try {
+    return read_rows(values, interrupt);
+  } catch (const SqlException&) {
+    rows_->has_failed = true;
+    throw;
+  }
+}
+
+bool CursorFetch::read_rows(std::vector<sql::Value>& values, const Interrupt& interrupt) {
   values.clear();
   if (!has_chosen_rows_) {
     rows_->load_toward(INT64_MAX, interrupt);

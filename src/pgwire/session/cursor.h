@@ -20,6 +20,7 @@ class CursorFetch final : public sql::ResultStream {
 
  private:
   void choose_rows();
+  bool read_rows(std::vector<sql::Value>& values, const Interrupt& interrupt);
 
   const std::shared_ptr<CursorRows> rows_;
   const sql::FetchDetails fetch_;

@@ -29,6 +29,8 @@ class CursorRows {
 
   // Of the current row, or 0 before the first. It counts as at most find_end.
   int64_t position = 0;
+  // A fetch has moved the position, and its client may lack the rows.
+  bool has_failed = false;
 
  private:
   struct StoredBatch {

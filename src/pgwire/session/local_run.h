@@ -56,8 +56,12 @@ struct LocalRunResult {
   // With LocalRun::can_escalate: all statements if needs_escalation holds. The rest is then void.
   std::vector<sql::Statement> escalated_statements;
   // If a statement has failed because it asked for a lock without a probe: the run, whose `locking` then
-  // names that statement.
+  // names that statement. Or the run with locks that has `escalated_statements`.
   std::unique_ptr<LocalRun> locking_run;
+  // Of a run with locks, if a lock needs this snapshot and its earlier statements cannot move there.
+  std::optional<node::SnapshotRequest> restart_request;
+  // Of a run with locks, for each statement that it has started: SessionLocks::get_tentative_change_count.
+  std::vector<size_t> earlier_change_counts;
 };
 
 // Whether the error concerns a whole command, and invites the client to send it again.

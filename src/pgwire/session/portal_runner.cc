@@ -19,16 +19,27 @@ bool has_password(const sql::ParsedStatement& parsed) {
   return user != nullptr && user->password;
 }
 
-// Whether ROLLBACK TO might not undo the statement, which can end the block, set its request ID or remove a
-// prepared statement.
-bool can_outlast_rollback_to(StatementKind kind) {
-  return kind == StatementKind::kCommit || kind == StatementKind::kSet ||
-         kind == StatementKind::kSessionFunction || kind == StatementKind::kDeallocate;
-}
-
-bool releases_session_locks(const sql::ParsedStatement& parsed) {
-  const auto* call = std::get_if<sql::SessionFunctionDetails>(&parsed.details);
-  return call != nullptr && call->function == "pg_advisory_unlock_all";
+// Whether a session statement may act before the deferred statements ahead of it have an outcome. Their error
+// would skip it, so the rollback that follows must undo all its effects. `has_savepoint` says that this
+// rollback may be a ROLLBACK TO, which neither reopens a block nor resets its request ID.
+bool is_undone_by_rollback(const sql::ParsedStatement& parsed, bool has_savepoint) {
+  switch (parsed.kind) {
+    case StatementKind::kEmpty:
+    case StatementKind::kShow:
+    case StatementKind::kBegin:
+      return true;
+    case StatementKind::kCommit:
+    case StatementKind::kSet:
+    case StatementKind::kReset:
+    case StatementKind::kSetTransaction:
+    case StatementKind::kSetSessionCharacteristics:
+      return !has_savepoint;
+    case StatementKind::kSessionFunction:
+      return !has_savepoint &&
+             std::get<sql::SessionFunctionDetails>(parsed.details).function != "pg_advisory_unlock_all";
+    default:
+      return false;
+  }
 }
 
 bool can_be_cancelled(StatementKind kind, TransactionStatus status) {
@@ -73,6 +84,8 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
   if ((portal->has_started || parsed.kind == StatementKind::kFetch) &&
       must_confirm_login(StatementKind::kRead))
     return confirm_login_and_execute(std::move(portal), max_row_count);
+  if (!portal->has_started && must_await_deferred_statements(parsed))
+    return finish_deferred_work_and_execute(std::move(portal), max_row_count);
   portal->has_received_execute = true;
   if (!portal->has_started && must_run_open_queries(parsed.kind))
     return run_open_queries_and_execute(std::move(portal), max_row_count);
@@ -111,16 +124,25 @@ Task<> PortalRunner::confirm_login_and_execute(std::shared_ptr<Portal> portal, s
   co_await execute(std::move(portal), max_row_count);
 }
 
+bool PortalRunner::must_await_deferred_statements(const sql::ParsedStatement& parsed) const {
+  // The query of DECLARE joins them, and a change of the cluster refuses them.
+  return !is_executor_statement(parsed.kind) && transaction_.has_deferred_statements() &&
+         parsed.kind != StatementKind::kDeclare && !is_cluster_function(parsed) &&
+         !is_undone_by_rollback(parsed, transaction_.can_resume_after_deferred_error());
+}
+
+Task<> PortalRunner::finish_deferred_work_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
+  co_await transaction_.finish_deferred_work();
+  co_await execute(std::move(portal), max_row_count);
+}
+
 bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
   if (is_executor_statement(parsed.kind)) {
     return must_confirm_login(parsed.kind) || parsed.kind == StatementKind::kCopyFrom ||
            has_password(parsed) || parsed.reads_drawn_values;
   }
-  if (can_outlast_rollback_to(parsed.kind) && transaction_.can_resume_after_deferred_error()) return true;
-  if (releases_session_locks(parsed) && transaction_.has_deferred_locks()) return true;
   return is_cluster_function(parsed) || parsed.kind == StatementKind::kDeclare ||
-         parsed.kind == StatementKind::kLockTable || parsed.kind == StatementKind::kRollback ||
-         (parsed.kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed);
+         parsed.kind == StatementKind::kLockTable;
 }
 
 Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
@@ -144,19 +166,13 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
   } else if (kind == StatementKind::kLockTable) {
     co_await transaction_.check_locked_tables(prepared.parsed);
     statement_index = run_session_statement(*portal);
-  } else if (is_cluster_function(prepared.parsed)) {
+  } else {
     if (transaction_.is_open()) {
       throw SqlException(sqlstate::kActiveSqlTransaction,
                          "a change of the cluster cannot run in a transaction");
     }
     if (must_confirm_login(kind)) co_await confirm_login(kind);
     co_await run_cluster_function(context_, *portal);
-  } else if (can_outlast_rollback_to(kind) && transaction_.can_resume_after_deferred_error()) {
-    co_await transaction_.finish_deferred_work();
-    statement_index = run_session_statement(*portal);
-  } else {  // It rolls the transaction back, or releases locks.
-    if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
-    statement_index = run_session_statement(*portal);
   }
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
 }
@@ -385,6 +401,11 @@ Task<> PortalRunner::run_fetch(std::shared_ptr<Portal> portal, size_t max_row_co
   const sql::ParsedStatement& parsed = portal->statement->parsed;
   const auto& details = std::get<sql::FetchDetails>(parsed.details);
   const Cursor& cursor = context_.portals.get_cursor(details.name);
+  if (cursor.rows->has_failed) {
+    throw SqlException(sqlstate::kObjectNotInPrerequisiteState,
+                       fmt::format("cursor \"{}\" cannot be run after its error", details.name));
+  }
+  absl::Cleanup fail_cursor = [rows = cursor.rows] { rows->has_failed = true; };
   const bool returns_rows = parsed.verb == "FETCH";
   const auto fetch = std::make_shared<CursorFetch>(cursor.rows, details, returns_rows);
   sql::StatementResult& result = portal->result.emplace();
@@ -406,7 +427,8 @@ Task<> PortalRunner::run_fetch(std::shared_ptr<Portal> portal, size_t max_row_co
   portal->interval_style = context_.settings.get_values().interval_style;
   portal->estimated_bytes += estimate_bytes(result.values);
   context_.pipeline.get_open_reply().add_execution(portal, max_row_count, std::nullopt);
-  if (portal->has_stream()) co_await transaction_.finish_streaming_work();
+  co_await transaction_.finish_streaming_work();  // Rendering the rows can fail too.
+  std::move(fail_cursor).Cancel();
 }
 
 void PortalRunner::change_settings(Portal& portal) {

@@ -17,6 +17,8 @@ class PortalRunner {
   bool is_receiving_copy_data() const { return is_receiving_copy_data_; }
 
  private:
+  bool must_await_deferred_statements(const sql::ParsedStatement& parsed) const;
+  Task<> finish_deferred_work_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
   bool must_wait(const sql::ParsedStatement& parsed);
   Task<> wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
   bool must_run_open_queries(sql::StatementKind next_kind) const;

@@ -64,6 +64,13 @@ class PortalTable {
     return portals;
   }
 
+  // Whether the transaction has declared a cursor WITH HOLD.
+  bool has_new_held_cursor() const {
+    return std::ranges::any_of(cursors_, [&](const auto& entry) {
+      return entry.second.is_held && entry.second.portal->bind_number > earlier_bind_count_;
+    });
+  }
+
   // Call at the end of a transaction. Only cursors WITH HOLD outlast it.
   void end_transaction() {
     unnamed_portal_.reset();

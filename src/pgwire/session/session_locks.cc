@@ -58,11 +58,14 @@ bool SessionLocks::has_session_locks() const {
 
 void SessionLocks::check_lease() {
   if (lease_ && lease_->is_lost) {
+    undo_tentative_changes(0);
     const bool has_session_lock = has_session_locks();
     has_lost_transaction_locks_ |= has_explicit_transaction_locks();
     held_->clear();
     transaction_locks_.clear();
     statement_locks_.clear();
+    pinned_locks_.clear();
+    tentative_locks_.clear();
     drop_unused_lease();
     if (has_session_lock) throw_lost_session_lock();
   }
@@ -95,7 +98,10 @@ std::optional<node::AcquireLocks> SessionLocks::find_missing_locks(const sql::Lo
     calls = calls.subspan(group.size());
     if (std::ranges::none_of(group, is_missing)) continue;
     if (!request) request = {.wait = first.wait, .group_size = group_size};
-    if (request->wait != first.wait || request->group_size != group_size) break;
+    if (request->wait != first.wait || request->group_size != group_size) {
+      if (request->wait == LockWait::kSkip) continue;  // It never waits, so its order does not matter.
+      break;
+    }
     if (group_size == 1 && !requested_locks.insert(first.lock).second) continue;
     std::ranges::transform(group, std::back_inserter(request->locks), &Call::lock);
   }
@@ -116,10 +122,11 @@ void SessionLocks::start_acquisition(node::AcquireLocks request, node::Interrupt
               "kMaxConnectionLockCount");
   request_offset_ = statement_locks_.size();
   statement_locks_.insert(statement_locks_.end(), request.locks.begin(), request.locks.end());
+  is_acquisition_explicit_ = request.wait != LockWait::kImplicit;
   acquisition_ = submit(std::move(request), std::move(interrupt));
 }
 
-Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition() {
+Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition(node::SnapshotRequest& request) {
   while (!*acquisition_) co_await event_.wait();
   node::LockOutcome outcome = std::move(**acquisition_);
   if (outcome.error) throw SqlException(std::move(*outcome.error));
@@ -130,6 +137,8 @@ Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition() {
   if (!outcome.lease)
     co_return Acquisition();  // The next check_lease decides whether the statement may go on.
   lease_ = std::move(outcome.lease);
+  if (std::exchange(request.lease, lease_) != lease_) request.lock_index = {};
+  request.lock_index = std::max(request.lock_index, outcome.result.release_index);
   release_index_ = std::max(release_index_, outcome.result.release_index);
   Acquisition acquisition{.release_index = outcome.result.release_index, .has_all_locks = true};
   for (size_t index = 0; index < requested_locks.size(); ++index) {
@@ -137,7 +146,7 @@ Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition() {
     acquisition.has_all_locks &= state == node::LockState::kGranted;
     if (state == node::LockState::kRefused) refused_->insert(requested_locks[index]);
     if (state != node::LockState::kGranted) continue;
-    held_->try_emplace(requested_locks[index]);
+    (*held_)[requested_locks[index]].is_granted_explicitly |= is_acquisition_explicit_;
     statement_locks_.push_back(requested_locks[index]);
   }
   check_status(outcome.result.status);
@@ -155,7 +164,9 @@ std::optional<std::vector<Lock>> SessionLocks::apply_calls(const sql::LockProbe&
     if (call.action != Action::kLockForTransaction) ++session_call_count_;
     if (call.action == Action::kUnlockAll) {
       for (auto& [lock, hold] : *held_) {
-        if (std::exchange(hold.session_count, 0) != 0) unlocked.push_back(lock);
+        if (hold.session_count == 0) continue;
+        set_session_count(lock, hold, 0);
+        unlocked.push_back(lock);
       }
       continue;
     }
@@ -163,18 +174,52 @@ std::optional<std::vector<Lock>> SessionLocks::apply_calls(const sql::LockProbe&
     if (found == held_->end()) continue;  // It is implicit, and was refused.
     sql::LockHold& hold = held_->at(found->first);
     if (call.action == Action::kLockForSession) {
-      ++hold.session_count;
+      set_session_count(found->first, hold, hold.session_count + 1);
     } else if (call.action == Action::kUnlock) {
-      --hold.session_count;
+      set_session_count(found->first, hold, hold.session_count - 1);
       unlocked.push_back(call.lock);
     } else {
       hold.is_explicit |= call.wait != LockWait::kImplicit;
       if (!std::exchange(hold.is_in_transaction, true)) transaction_locks_.push_back(found->first);
     }
   }
-  if (unlocked.empty()) return std::nullopt;
+  // The fence of the command's write confirms a tentative call.
+  if (unlocked.empty() || has_tentative_calls()) return std::nullopt;
   erase_unneeded(unlocked);
   return unlocked;
+}
+
+void SessionLocks::set_session_count(const Lock& lock, sql::LockHold& hold, uint32_t count) {
+  const uint32_t old_count = std::exchange(hold.session_count, count);
+  if (!tentative_changes_) return;
+  tentative_changes_->push_back({lock, old_count});
+  tentative_locks_.push_back(lock);
+  ++hold.pin_count;
+}
+
+void SessionLocks::undo_tentative_changes(size_t kept_count) {
+  for (; get_tentative_change_count() > kept_count; tentative_changes_->pop_back())
+    held_->at(tentative_changes_->back().lock).session_count = tentative_changes_->back().old_count;
+}
+
+void SessionLocks::end_tentative_calls() {
+  tentative_changes_.reset();
+  unpin_locks(std::exchange(tentative_locks_, {}));
+}
+
+void SessionLocks::pin_statement_locks() {
+  if (is_acquiring()) return;
+  for (Lock& lock : std::exchange(statement_locks_, {})) {
+    ++held_->at(lock).pin_count;
+    pinned_locks_.push_back(std::move(lock));
+  }
+}
+
+void SessionLocks::unpin_locks(std::vector<Lock> locks) {
+  if (locks.empty()) return;
+  for (const Lock& lock : locks) --held_->at(lock).pin_count;
+  erase_unneeded(locks);
+  release(std::move(locks));
 }
 
 void SessionLocks::release_statement_locks(bool has_failed) {
@@ -234,7 +279,7 @@ std::vector<Lock> SessionLocks::drop_transaction_locks(size_t kept_count) {
   transaction_locks_.resize(kept_count);
   for (const Lock& lock : locks) {
     sql::LockHold& hold = held_->at(lock);
-    hold = {.session_count = hold.session_count};
+    hold.is_in_transaction = hold.is_explicit = false;
   }
   erase_unneeded(locks);
   return locks;
@@ -266,10 +311,13 @@ std::shared_ptr<const node::LockFence> SessionLocks::make_commit_fence() {
   if (!lease_) return nullptr;
   has_written_ = true;
   node::LockFence fence{.lease_number = lease_->number};
+  const auto outlasts_transaction = [](const sql::LockHold& hold) {
+    return hold.session_count != 0 || hold.pin_count != 0;
+  };
   fence.is_required = std::ranges::any_of(
-      *held_, [](const auto& entry) { return entry.second.is_explicit || entry.second.session_count != 0; });
+      *held_, [&](const auto& entry) { return entry.second.is_explicit || outlasts_transaction(entry.second); });
   std::ranges::copy_if(transaction_locks_, std::back_inserter(fence.released_locks),
-                       [&](const Lock& lock) { return held_->at(lock).session_count == 0; });
+                       [&](const Lock& lock) { return !outlasts_transaction(held_->at(lock)); });
   return std::make_shared<const node::LockFence>(std::move(fence));
 }
 

@@ -35,12 +35,25 @@ class SessionLocks {
     Index release_index;  // The statement needs a snapshot of at least this index.
     bool has_all_locks = false;
   };
-  Task<Acquisition> finish_acquisition();
+  // Makes `request` ask for that snapshot.
+  Task<Acquisition> finish_acquisition(node::SnapshotRequest& request);
   // Applies the calls of the final execution. Throws 55P03 if NOWAIT was refused. If the statement has
   // lowered a lock's count, returns the locks that are no longer needed, for confirm_release.
   std::optional<std::vector<sql::Lock>> apply_calls(const sql::LockProbe& probe);
   // Releases what the statement has requested and does not need.
   void release_statement_locks(bool has_failed);
+
+  // Call before release_statement_locks, for a statement that may run again. Its locks stay until
+  // unpin_statement_locks.
+  void pin_statement_locks();
+  void unpin_statement_locks() { unpin_locks(std::exchange(pinned_locks_, {})); }
+
+  // Between these two, a call that changes the count of a session's lock releases nothing, and can be undone.
+  void begin_tentative_calls() { tentative_changes_.emplace(); }
+  void end_tentative_calls();
+  bool has_tentative_calls() const { return tentative_changes_.has_value(); }
+  size_t get_tentative_change_count() const { return tentative_changes_ ? tentative_changes_->size() : 0; }
+  void undo_tentative_changes(size_t kept_count);
 
   // Releases `locks`, and throws unless they were held until now. `barrier`, made linearizable, proves that
   // the master is current.
@@ -64,6 +77,13 @@ class SessionLocks {
  private:
   using OutcomeSlot = std::shared_ptr<std::optional<node::LockOutcome>>;
 
+  struct CountChange {
+    sql::Lock lock;
+    uint32_t old_count = 0;
+  };
+
+  void set_session_count(const sql::Lock& lock, sql::LockHold& hold, uint32_t count);
+  void unpin_locks(std::vector<sql::Lock> locks);
   OutcomeSlot submit(node::LockOperation operation, node::Interrupt interrupt);
   void erase_unneeded(std::vector<sql::Lock>& locks);
   void drop_unused_lease();
@@ -78,6 +98,10 @@ class SessionLocks {
   std::vector<sql::Lock> statement_locks_;    // Requested by the running statement, and not refused.
   size_t request_offset_ = 0;                 // Where the unanswered request begins in `statement_locks_`.
   OutcomeSlot acquisition_;
+  bool is_acquisition_explicit_ = false;
+  std::vector<sql::Lock> pinned_locks_;
+  std::optional<std::vector<CountChange>> tentative_changes_;
+  std::vector<sql::Lock> tentative_locks_;  // Of those changes, also of undone ones. Each has a pin.
   Index release_index_;
   size_t pending_release_count_ = 0;
   uint64_t session_call_count_ = 0;

@@ -126,6 +126,7 @@ std::optional<size_t> Transaction::request_commit() {
   const bool can_fail = state_.has_write || !state_.deferred.empty() || context_.locks.has_locks() ||
                         !context_.settings.get_values().request_id.empty();
   if (!can_fail) return std::nullopt;
+  state_.has_commit_slot = true;
   return state_.executed.size() + state_.deferred.size();
 }
 
@@ -200,11 +201,23 @@ Task<> Transaction::look_up_request_id(bool is_linearizable) {
   co_await resolve_local_run(std::move(result));
 }
 
-void Transaction::record_error() {
+void Transaction::record_error(const Error& error) {
+  has_retry_error_ = is_retry_error(error);
+  // After a failed commit, or in a block that had already failed, skip_commit has nothing to decide.
+  was_block_interactive_ = state_.has_sent_results || has_failed_before_commit_ ||
+                           state_.status == TransactionStatus::kFailed;
+  has_failed_before_commit_ = false;
   if (state_.status == TransactionStatus::kIdle || state_.is_commit_requested) return roll_back();
   if (state_.savepoints.empty()) roll_back();  // Nothing can resume it, so its snapshot is released now.
   if (!has_deferred_statements()) release_unpublished_load();
   state_.status = TransactionStatus::kFailed;
+}
+
+// As for an error that the commit itself meets: see reopen_block_if_commit_was_skipped.
+void Transaction::skip_commit() {
+  if (state_.status == TransactionStatus::kFailed && !was_block_interactive_ &&
+      (context_.is_pipelining || has_retry_error_))
+    roll_back();
 }
 
 void Transaction::end_transaction(bool is_committed) {
@@ -319,6 +332,7 @@ Task<> Transaction::finish_deferred_work() {
 
 Task<> Transaction::handle_flush() {
   if (!state_.is_commit_requested) {
+    record_sent_results();
     if (is_single_request()) co_return co_await flush_single_request();
     co_return co_await run_deferred_statements();
   }
@@ -372,6 +386,7 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_e
   LocalRunResult result = co_await std::move(running);
   if (!result.escalated_statements.empty()) {
     state_.deferred = std::move(result.escalated_statements);
+    if (result.locking_run) state_.deferred_locking = std::move(result.locking_run->locking);
     state_.deferred_cursors = cursors;
     state_.has_write = true;
     co_return;
@@ -505,7 +520,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     }
     const bool only_acquires_locks = run.only_acquires_locks;
     if (run.locking.empty()) {
-      const LocalRunResult earlier;
+      LocalRunResult earlier;
       result = co_await run_attempt(std::move(run), request);
       if (result.locking_run) {
         result = co_await repeat_with_locks(std::move(result), std::move(request), earlier);
@@ -538,6 +553,7 @@ Task<> Transaction::resolve_local_run(LocalRunResult result, TimePoint deadline)
   state_.has_write |= result.has_attempted_write;
   if (state_.is_read_only) {
     state_.has_unrecorded_read |= state_.has_deferred_unrecorded_read || !state_.executed.empty();
+    keep_recorded_reads(std::move(result.executed_statements));
     state_.bytes = 0;
   } else {
     for (sql::Statement& statement : result.executed_statements) {
@@ -663,7 +679,7 @@ Task<node::WriteOutcome> Transaction::write_command() {
 
 Task<> Transaction::commit_and_wait() {
   state_.is_commit_requested = true;
-  was_block_interactive_ = is_interactive();
+  was_block_interactive_ = state_.has_sent_results;
   const bool had_locks = context_.locks.has_explicit_transaction_locks();
   bool has_all_results = false;
   try {
@@ -693,6 +709,10 @@ Task<> Transaction::commit_and_wait() {
       skip_begin_after_failure(outcome);
       context_.pipeline.resolve_open_reply(std::move(outcome), written.commit_index);
     } else {
+      if (state_.has_commit_slot) {
+        co_await context_.pipeline.wait_until_empty();
+        co_await resolve_local_run({});
+      }
       record_contention(state_.contended_hash, {}, std::nullopt);
     }
   } catch (const SqlException& exception) {
@@ -716,6 +736,8 @@ Task<> Transaction::handle_sync() {
   Pipeline& pipeline = context_.pipeline;
   if (state_.status == TransactionStatus::kFailed) return {};
   if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested) {
+    state_.has_sent_results |= !context_.settings.get_values().request_id.empty();
+    record_sent_results();
     if (state_.deferred.empty() && context_.settings.get_values().request_id.empty()) return {};
     return run_deferred_statements();
   }
@@ -723,7 +745,7 @@ Task<> Transaction::handle_sync() {
   const bool can_pipeline = !state_.has_ddl && state_.loads.empty() && !state_.is_cancelled &&
                             !context_.settings.has_session_changes() && !has_request_id_after_setval() &&
                             !context_.locks.has_locks() && !has_deferred_locks() &&
-                            (context_.is_pipelining || list_rewritten_rows().empty());
+                            !context_.portals.has_new_held_cursor() && (context_.is_pipelining || list_rewritten_rows().empty());
   if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || is_interactive()))) {
     check_request_id_is_used();
     return commit_and_wait();
@@ -754,6 +776,7 @@ void Transaction::submit_to_pipeline() {
 
 Task<sql::StatementDescription> Transaction::describe_statement(const PreparedStatement& statement) {
   co_await run_deferred_statements();
+  if (!context_.pipeline.is_empty()) co_await context_.pipeline.wait_until_empty();
   auto describe = [user = context_.user, text = context_.add_search_path(statement.text),
                    types = statement.declared_types](node::LocalTransaction& transaction) {
     return transaction.describe(user, text, types);

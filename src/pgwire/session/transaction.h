@@ -58,7 +58,9 @@ class Transaction {
   std::optional<size_t> request_commit();
   void roll_back();
   // Records an error that the client is told of.
-  void record_error();
+  void record_error(const Error& error);
+  // Call if that error has skipped a COMMIT, at the end of their command.
+  void skip_commit();
 
   // Runs SAVEPOINT, RELEASE or ROLLBACK TO.
   Task<> run_savepoint_statement(std::shared_ptr<Portal> portal);
@@ -123,6 +125,8 @@ class Transaction {
     // A query has run without an expectation, so the transaction cannot move to a newer snapshot.
     bool has_unrecorded_read = false;
     bool has_deferred_unrecorded_read = false;
+    bool has_sent_results = false;  // The client has waited for some before it sent the rest.
+    bool has_commit_slot = false;   // The open reply needs an outcome for COMMIT.
     bool is_lock_fence_applied = false;  // See SessionLocks::end_transaction.
     Index snapshot_index;
     // Neither covers savepoint statements.
@@ -132,6 +136,7 @@ class Transaction {
     std::string checked_request_id;
     LocalTransactionPointer local;
     std::vector<sql::Statement> executed;
+    std::vector<sql::Statement> recorded_reads;  // In place of `executed`, while it is read-only.
     Duration execution_time{};  // Of `executed`.
     std::vector<sql::Statement> deferred;
     std::vector<LockingStatement> deferred_locking;
@@ -156,6 +161,7 @@ class Transaction {
 
   // Whether the transaction has done work in an earlier round trip.
   bool is_interactive() const { return state_.local || state_.has_looked_up_request_id; }
+  void record_sent_results() { state_.has_sent_results |= is_interactive() || has_deferred_statements(); }
   void record_access(const sql::ParsedStatement& parsed);
   bool check_needs_master(const sql::ParsedStatement& parsed);
   void check_request_id_is_used() const;
@@ -223,27 +229,29 @@ class Transaction {
                   LockingStatement& locking) const;
   uint64_t hash_insert_target(std::string_view text, const LockingStatement& locking) const;
   Task<LocalRunResult> run_after_trial(LocalRun run, LockingStatement locking, node::SnapshotRequest request);
+  void keep_recorded_reads(std::vector<sql::Statement> statements);
   void list_updated_rows(const sql::LockProbe& probe);
   Task<LocalRunResult> run_with_locks(LocalRun run, node::SnapshotRequest request);
+  Task<LocalRunResult> run_each_statement(const LocalRun& run, node::SnapshotRequest request);
   Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking,
-                                             node::SnapshotRequest request, const LocalRunResult& earlier,
+                                             node::SnapshotRequest request, LocalRunResult& earlier,
                                              std::optional<LocalRunResult> first_result = std::nullopt);
   // Takes the draws of the last attempt, and returns whether they need locks that the block has not asked
   // for.
   bool take_key_draws();
   std::vector<sql::Lock> take_key_locks();
   Task<LocalRunResult> order_keys(LocalRunResult result, node::SnapshotRequest request,
-                                  const LocalRunResult& earlier);
+                                  LocalRunResult& earlier);
   std::vector<sql::Lock> list_rewritten_rows() const;
   void record_contention(std::optional<uint64_t> statement_hash, std::vector<sql::Lock> rows,
                          const std::optional<Error>& error);
   Task<LocalRunResult> repeat_statement(const LocalRun& run, const LockingStatement& locking,
                                         node::SnapshotRequest request, const LocalRunResult& previous,
-                                        const LocalRunResult& earlier);
-  Task<> restore_local_transaction(node::SnapshotRequest request, const LocalRunResult& earlier);
+                                        LocalRunResult& earlier);
+  Task<> restore_local_transaction(node::SnapshotRequest request, LocalRunResult& earlier);
   Task<LocalRunResult> repeat_with_locks(LocalRunResult failed, node::SnapshotRequest request,
-                                         const LocalRunResult& earlier);
-  Task<std::optional<Error>> acquire_locks_for_command();
+                                         LocalRunResult& earlier);
+  Task<LocalRunResult> acquire_locks_for_command();
   Task<node::WriteOutcome> write_locking_command();
   Task<> confirm_transaction_locks();
 
@@ -256,8 +264,9 @@ class Transaction {
   std::string read_back_table_;
   // The hash_insert_target of the last trial that met a table without keys to lock.
   uint64_t keyless_target_hash_ = 0;
-  // Whether the block of the last commit had run statements in earlier round trips.
+  // Whether the block of the last commit or error had run statements in earlier round trips.
   bool was_block_interactive_ = false;
+  bool has_retry_error_ = false;  // See is_retry_error. It is that of the last record_error.
   // Whether the last commit failed in a statement of its block, and not as a whole.
   bool has_failed_before_commit_ = false;
 };

@@ -6,6 +6,7 @@
 #include "pgwire/session/transaction.h"
 #include "sql/locks/lock_answers.h"
 #include "sql/locks/lock_functions.h"
+#include "sql/result_stream.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -25,8 +26,16 @@ bool contains_word(std::string_view text, std::string_view word) {
   return !std::ranges::search(text, word, {}, absl::ascii_tolower).empty();
 }
 
-bool may_read_table(const sql::ParsedStatement& parsed, std::string_view text) {
-  return parsed.locking != sql::Locking::kAdvisory || contains_word(text, "from");
+// For the choice of implicit locks, which a wrong guess cannot make fail. `table` may have a schema.
+bool may_name_table(std::string_view text, std::string_view table) {
+  return contains_word(text, table.substr(table.find('.') + 1));
+}
+
+bool has_open_stream(std::span<const sql::Statement> statements) {
+  return std::ranges::any_of(statements, [](const sql::Statement& statement) {
+    return statement.expectation && statement.expectation->stream_digest.value &&
+           !statement.expectation->stream_digest.value->is_complete();
+  });
 }
 
 // Every node computes the same lock.
@@ -56,8 +65,7 @@ bool is_conflict(const std::optional<Error>& error) {
 void Transaction::record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed) {
   if (is_savepoint_statement(parsed.kind)) return;
   context_.locks.check_lease();
-  if (state_.is_read_only && may_read_table(parsed, statement.text))
-    state_.has_deferred_unrecorded_read = true;
+  state_.has_deferred_unrecorded_read |= state_.is_read_only && parsed.locking == sql::Locking::kNone;
   const bool is_read_only_role = context_.account.user.role == sql::Role::kReadOnly;
   const bool is_read = parsed.kind == StatementKind::kRead || parsed.kind == StatementKind::kCopyTo;
   if (parsed.locking == sql::Locking::kRows && is_read) {
@@ -95,9 +103,7 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
     // These locks share the round trip of the read index.
     if (is_first && context_.settings.get_values().is_linearizable) {
       plan_trial(statement, parsed, locking);
-      locking.locks_empty_result =
-          is_read && parsed.locking == sql::Locking::kRows && contains_word(statement.text, "update") &&
-          !contains_word(statement.text, "nowait") && !contains_word(statement.text, "skip");
+      locking.locks_empty_result = is_read && parsed.waits_for_update_lock;
     }
   }
   if (is_explicit || locking.has_trial || locking.locks_changed_rows || locking.lists_changed_rows ||
@@ -112,7 +118,7 @@ void Transaction::choose_implicit_locks(std::string_view text, const sql::Parsed
                                         LockingStatement& locking) {
   if (locking.is_read) {
     const auto read_rows = std::ranges::partition(
-        state_.updated_rows, [&](const sql::Lock& lock) { return !contains_word(text, lock.key.table); });
+        state_.updated_rows, [&](const sql::Lock& lock) { return !may_name_table(text, lock.key.table); });
     if (read_rows.empty()) return;
     read_back_table_ = read_rows.front().key.table;
     state_.has_read_back = true;
@@ -124,7 +130,7 @@ void Transaction::choose_implicit_locks(std::string_view text, const sql::Parsed
   const bool is_first = !state_.has_used_snapshot && state_.deferred_settings.is_empty;
   locking.lists_changed_rows =
       parsed.reads_assigned_column && !parsed.returns_changed_rows && parsed.verb == "UPDATE";
-  const bool expects_read_back = locking.lists_changed_rows && contains_word(text, read_back_table_);
+  const bool expects_read_back = locking.lists_changed_rows && may_name_table(text, read_back_table_);
   locking.locks_changed_rows =
       is_first ? parsed.returns_changed_rows || parsed.tests_assigned_column || expects_read_back
                : parsed.returns_changed_rows && parsed.reads_assigned_column;
@@ -140,14 +146,11 @@ void Transaction::plan_trial(const sql::Statement& statement, const sql::ParsedS
     return;
   const std::string_view text = statement.text;
   if (parsed.verb == "INSERT") {
-    const bool skips_conflicts = contains_word(text, "nothing");
-    locking.locks_new_primary_keys = skips_conflicts || contains_word(text, "returning");
+    locking.locks_new_primary_keys = parsed.skips_conflicts || parsed.has_returning;
     if (hash_insert_target(text, locking) == keyless_target_hash_) return;
     // An upsert has the same reply whichever block is first. A trial's values of nextval are not the real
     // ones.
-    if ((!skips_conflicts && contains_word(text, "conflict")) || contains_word(text, "or replace") ||
-        contains_word(text, "nextval"))
-      return;
+    if (parsed.updates_conflicts || parsed.calls_nextval) return;
   }
   locking.has_trial = pgwire::estimate_bytes(statement) <= kMaxTrialBytes;
 }
@@ -187,8 +190,8 @@ Task<LocalRunResult> Transaction::run_after_trial(LocalRun run, LockingStatement
     missing->holds_load = !state_.loads.empty() || !state_.changes.empty();
     locks.start_acquisition(std::move(*missing), request.interrupt);
     const Index read_index = co_await context_.client.wait_for_snapshot(request);
-    const SessionLocks::Acquisition acquisition = co_await locks.finish_acquisition();
-    request.min_commit_index = std::max({request.min_commit_index, read_index, acquisition.release_index});
+    co_await locks.finish_acquisition(request);
+    request.min_commit_index = std::max(request.min_commit_index, read_index);
     locks.apply_calls(*probe);
     has_failed = false;
   }
@@ -196,6 +199,15 @@ Task<LocalRunResult> Transaction::run_after_trial(LocalRun run, LockingStatement
   LocalRunResult result = co_await run_attempt(std::move(run), std::move(request));
   state_.is_snapshot_linearizable |= is_linearizable;
   co_return result;
+}
+
+// A read-only transaction can move to a newer snapshot only while all its queries have asked for locks.
+void Transaction::keep_recorded_reads(std::vector<sql::Statement> statements) {
+  if (state_.has_unrecorded_read) return state_.recorded_reads.clear();
+  for (sql::Statement& statement : statements) {
+    state_.expectation_bytes += pgwire::estimate_bytes(statement);
+    state_.recorded_reads.push_back(std::move(statement));
+  }
 }
 
 void Transaction::list_updated_rows(const sql::LockProbe& probe) {
@@ -227,7 +239,7 @@ std::vector<sql::Lock> Transaction::take_key_locks() {
 
 // For a run without a probe, after take_key_draws has returned true.
 Task<LocalRunResult> Transaction::order_keys(LocalRunResult result, node::SnapshotRequest request,
-                                             const LocalRunResult& earlier) {
+                                             LocalRunResult& earlier) {
   std::vector<std::pair<size_t, Error>> cursor_errors = std::move(result.cursor_errors);
   LocalRun run{.user = context_.user, .statements = result.executed_statements};
   LockingStatement locking{.timeout = context_.settings.get_values().lock_timeout};
@@ -247,7 +259,7 @@ std::vector<sql::Lock> Transaction::list_rewritten_rows() const {
     if (const std::string_view table = row.key.table; std::exchange(last_table, table) != table) {
       is_table_queried = std::ranges::any_of(state_.executed, [&](const sql::Statement& statement) {
         return statement.expectation && statement.expectation->is_pure_read &&
-               contains_word(statement.text, table.substr(table.find('.') + 1));
+               may_name_table(statement.text, table);
       });
     }
     if (is_table_queried) rows.push_back(row);
@@ -283,15 +295,47 @@ bool Transaction::has_deferred_locks() const {
   return std::ranges::any_of(state_.deferred_locking, &LockingStatement::is_explicit);
 }
 
-// Runs one statement at a time, each with an expectation, since a later one may have to replay it.
+// The client has none of the run's results yet. So if a lock needs a snapshot on which an earlier statement of
+// the run gives another result, the run starts again there, and keeps that lock.
 Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotRequest request) {
+  SessionLocks& locks = context_.locks;
+  const absl::Cleanup unpin = [&] { locks.unpin_statement_locks(); };
+  const uint64_t session_call_count = locks.get_session_call_count();
+  LocalRunResult no_statements;
+  for (int attempt_count = 1;; ++attempt_count) {
+    LocalRunResult result = co_await run_each_statement(run, request);
+    const bool must_escalate = run.can_escalate && needs_escalation(run.statements, result.command);
+    const bool must_restart = result.restart_request && attempt_count < kMaxCommandAttemptCount;
+    if ((!must_escalate && !must_restart) ||
+        (!locks.has_tentative_calls() && locks.get_session_call_count() != session_call_count))
+      co_return result;
+    if (must_restart) request = std::move(*result.restart_request);
+    request.is_linearizable = false;
+    try {
+      locks.check_lease();
+      co_await restore_local_transaction(request, no_statements);
+    } catch (const SqlException& exception) {
+      result.command.error = exception.get_error();
+      co_return result;
+    }
+    locks.undo_tentative_changes(0);
+    if (!must_escalate) continue;
+    std::vector<sql::Statement> statements = std::move(run.statements);
+    co_return LocalRunResult{.escalated_statements = std::move(statements),
+                             .locking_run = std::make_unique<LocalRun>(std::move(run))};
+  }
+}
+
+// Runs one statement at a time, each with an expectation, since a later one may have to replay it.
+Task<LocalRunResult> Transaction::run_each_statement(const LocalRun& run, node::SnapshotRequest request) {
   LocalRunResult total;
   ResultSize result_size;
   auto locking = run.locking.begin();
   for (size_t index = 0; index < run.statements.size() && !total.command.error; ++index) {
-    LocalRun single{.user = run.user, .request_id = std::exchange(run.request_id, "")};
-    single.statements.push_back(std::move(run.statements[index]));
+    LocalRun single{.user = run.user, .request_id = index == 0 ? run.request_id : ""};
+    single.statements.push_back(run.statements[index]);
     single.statements[0].is_read_only.value |= index < run.read_count;
+    total.earlier_change_counts.push_back(context_.locks.get_tentative_change_count());
     LocalRunResult part;
     try {
       const LockingStatement* entry =
@@ -335,7 +379,7 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
 
 // `failed` has a locking_run. `earlier` holds the statements of the same round trip that precede it.
 Task<LocalRunResult> Transaction::repeat_with_locks(LocalRunResult failed, node::SnapshotRequest request,
-                                                    const LocalRunResult& earlier) {
+                                                    LocalRunResult& earlier) {
   LocalRun run = std::move(*failed.locking_run);
   take_key_draws();
   request.is_linearizable = false;  // The failed attempt has had the read index.
@@ -357,7 +401,7 @@ Task<LocalRunResult> Transaction::repeat_with_locks(LocalRunResult failed, node:
 // the first attempt has been made, without a probe, and its key draws have been taken.
 Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingStatement locking,
                                                         node::SnapshotRequest request,
-                                                        const LocalRunResult& earlier,
+                                                        LocalRunResult& earlier,
                                                         std::optional<LocalRunResult> first_result) {
   SessionLocks& locks = context_.locks;
   const bool is_first = !state_.has_used_snapshot;
@@ -378,6 +422,7 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   run.lock_probe = make_probe();
   bool has_failed = true;
   const absl::Cleanup end_statement = [&] {
+    if (has_failed && earlier.restart_request) locks.pin_statement_locks();
     locks.release_statement_locks(has_failed);
     if (has_failed) state_.has_used_snapshot = !is_first;  // Its snapshot may be older than a query needs.
   };
@@ -427,13 +472,12 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
       request.min_commit_index = std::max(request.min_commit_index, read_index);
     }
     if (missing) {
-      const SessionLocks::Acquisition acquisition = co_await locks.finish_acquisition();
-      request.min_commit_index = std::max(request.min_commit_index, acquisition.release_index);
+      const SessionLocks::Acquisition acquisition = co_await locks.finish_acquisition(request);
       must_repeat |= !acquisition.has_all_locks && !is_optional;
       must_repeat |= state_.key_draws && acquisition.release_index > state_.key_draws->key_index;
       has_failed_try |= tries_keys && !acquisition.has_all_locks;
     }
-    if (!must_repeat && state_.local && request.min_commit_index <= state_.snapshot_index) continue;
+    if (!must_repeat && state_.local && request.get_min_index() <= state_.snapshot_index) continue;
     // The first round's candidates may be stale. Rows that arrive after that are concurrent, and may be
     // skipped.
     if (skips_rows && round != 0) {
@@ -450,6 +494,7 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
           exception.get_error().sqlstate != sqlstate::kSerializationFailure)
         throw;
       run.lock_probe = std::move(earlier_probe);
+      earlier.restart_request.reset();
       break;
     }
   }
@@ -464,28 +509,42 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
 }
 
 // Replays the block's statements, and then those of `earlier`, on a snapshot that satisfies `request`.
-Task<> Transaction::restore_local_transaction(node::SnapshotRequest request, const LocalRunResult& earlier) {
-  if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() || state_.sequence_update_count != 0) {
-    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
-                             .message = "could not serialize access: the lock needs a newer snapshot",
-                             .hint = "Retry the transaction, and take its locks first."});
+Task<> Transaction::restore_local_transaction(node::SnapshotRequest request, LocalRunResult& earlier) {
+  // A stream stays on its snapshot, so only the commit can verify the rows that it has yet to produce.
+  const bool has_stream = has_open_stream(state_.executed) || has_open_stream(earlier.executed_statements);
+  const bool can_verify_at_commit = !state_.is_read_only && !context_.portals.has_new_held_cursor() &&
+                                    context_.account.user.role != sql::Role::kReadOnly;
+  try {
+    if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() || state_.sequence_update_count != 0 ||
+        (has_stream && !can_verify_at_commit)) {
+      throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                               .message = "could not serialize access: the lock needs a newer snapshot",
+                               .hint = "Retry the transaction, and take its locks first."});
+    }
+    LocalRun replay = make_restart_run();
+    if (!state_.executed.empty()) replay.statements = state_.executed;
+    if (!state_.recorded_reads.empty()) replay.statements = state_.recorded_reads;
+    replay.statements.insert(replay.statements.end(), earlier.executed_statements.begin(),
+                             earlier.executed_statements.end());
+    replay.is_replay = true;
+    const Index old_index = state_.snapshot_index;
+    co_await replace_snapshot(std::move(replay), request);
+    state_.has_write |= has_stream && state_.snapshot_index != old_index;
+  } catch (const SqlException& exception) {
+    if (is_conflict(exception.get_error()) && !earlier.executed_statements.empty())
+      earlier.restart_request = std::move(request);
+    throw;
   }
-  LocalRun replay = make_restart_run();
-  if (!state_.executed.empty()) replay.statements = state_.executed;
-  replay.statements.insert(replay.statements.end(), earlier.executed_statements.begin(),
-                           earlier.executed_statements.end());
-  replay.is_replay = true;
-  co_await replace_snapshot(std::move(replay), std::move(request));
 }
 
 // Undoes the attempt that gave `previous`, and runs it again on a snapshot that satisfies `request`.
 Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const LockingStatement& locking,
                                                    node::SnapshotRequest request,
                                                    const LocalRunResult& previous,
-                                                   const LocalRunResult& earlier) {
+                                                   LocalRunResult& earlier) {
   const bool has_left_no_trace =
       locking.is_read && !previous.command.error && !previous.has_run_attempted_write;
-  if (!state_.local || !has_left_no_trace || request.min_commit_index > state_.snapshot_index)
+  if (!state_.local || !has_left_no_trace || request.get_min_index() > state_.snapshot_index)
     co_await restore_local_transaction(request, earlier);
   // With other random values or another time, it could select other rows each time.
   LocalRun repetition = run;
@@ -498,8 +557,8 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
 }
 
 // Runs the deferred statements up to the last that asks for locks, and gives each the inputs of that run.
-// Returns an error that the master could not improve on.
-Task<std::optional<Error>> Transaction::acquire_locks_for_command() {
+// The result has an error only if that is a conflict. Throws any other that the master could not improve on.
+Task<LocalRunResult> Transaction::acquire_locks_for_command() {
   std::vector<LockingStatement> locking = std::exchange(state_.deferred_locking, {});
   std::erase_if(locking, std::not_fn(&LockingStatement::is_explicit));
   const std::span statements = std::span(state_.deferred).first(locking.back().index + 1);
@@ -512,10 +571,11 @@ Task<std::optional<Error>> Transaction::acquire_locks_for_command() {
   state_.deferred_settings.is_linearizable |= !state_.has_used_snapshot;
   LocalRunResult result = co_await run_locally(std::move(run), Index{});
   if (result.command.error && ends_lock_run(*result.command.error)) {
-    if (is_conflict(result.command.error)) co_return std::move(result.command.error);
+    if (is_conflict(result.command.error)) co_return result;
     state_.deferred.clear();
+    if (result.command.error->sqlstate != sqlstate::kRequestIdReused) co_await commit_sequence_updates(result);
     co_await resolve_local_run(std::move(result));  // Throws the error.
-    co_return std::nullopt;
+    co_return LocalRunResult();
   }
   for (size_t index = 0; index < statements.size(); ++index) {
     if (index < result.executed_statements.size())
@@ -523,7 +583,8 @@ Task<std::optional<Error>> Transaction::acquire_locks_for_command() {
     sql::keep_inputs_of_lock_run(statements[index], /*is_complete=*/index < result.command.statements.size(),
                                  /*keeps_draws=*/result.sequence_updates.empty());
   }
-  co_return std::nullopt;
+  result.command.error.reset();
+  co_return result;
 }
 
 // The master runs the deferred statements and returns their results, as for any command. If the client has
@@ -532,18 +593,26 @@ Task<node::WriteOutcome> Transaction::write_locking_command() {
   skip_unused_cursor_queries();
   SessionLocks& locks = context_.locks;
   const bool is_whole = state_.executed.empty() && !state_.has_used_snapshot && state_.loads.empty();
-  const uint64_t session_call_count = locks.get_session_call_count();
+  const size_t executed_count = state_.executed.size();
   const std::vector<sql::Statement> statements = is_whole ? state_.deferred : std::vector<sql::Statement>();
   const std::vector<LockingStatement> locking = state_.deferred_locking;
   for (int attempt_count = 1;; ++attempt_count) {
-    std::optional<Error> conflict = co_await acquire_locks_for_command();
+    // A statement changes the session's locks only if the master gets past it.
+    locks.begin_tentative_calls();
+    const absl::Cleanup end_calls = [&] { locks.end_tentative_calls(); };
+    LocalRunResult lock_run = co_await acquire_locks_for_command();
+    std::optional<Error>& conflict = lock_run.command.error;
     node::WriteOutcome written;
     if (!conflict) written = co_await write_command();
-    const bool may_repeat = is_whole && locks.get_session_call_count() == session_call_count &&
-                            attempt_count < kMaxCommandAttemptCount;
-    if (conflict && !may_repeat) co_await reject_deferred_statements(std::move(*conflict));
-    if (!may_repeat || (!conflict && !is_conflict(written.result.error))) co_return written;
+    const bool must_repeat =
+        is_whole && attempt_count < kMaxCommandAttemptCount && (conflict || is_conflict(written.result.error));
+    const size_t finished_count =
+        must_repeat ? 0 : std::max(written.result.statements.size(), executed_count) - executed_count;
+    if (finished_count < lock_run.earlier_change_counts.size())
+      locks.undo_tentative_changes(lock_run.earlier_change_counts[finished_count]);
     locks.end_transaction(std::exchange(state_.is_lock_fence_applied, false));
+    if (conflict && !must_repeat) co_await reject_deferred_statements(std::move(*conflict));
+    if (!must_repeat) co_return written;
     state_.local.reset();
     state_.has_used_snapshot = false;
     state_.key_locks.clear();

@@ -21,7 +21,10 @@ struct LockHold {
   bool is_in_transaction = false;
   bool is_explicit = false;  // A statement of the transaction has asked for it.
 
-  bool is_needed() const { return session_count != 0 || is_in_transaction; }
+  bool is_granted_explicitly = false;  // The master knows that it is no implicit lock.
+  uint32_t pin_count = 0;  // See SessionLocks::pin_statement_locks and SessionLocks::begin_tentative_calls.
+
+  bool is_needed() const { return session_count != 0 || is_in_transaction || pin_count != 0; }
 };
 using HeldLocks = absl::flat_hash_map<Lock, LockHold>;
 using LockSet = absl::flat_hash_set<Lock>;
