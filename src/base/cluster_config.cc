@@ -318,7 +318,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   read_sizes(root, config);
   config.nodes = read_nodes(root);
   read_placement(root, config);
-  config.trust_disks_after_outage = root.get_boolean("trust_disks_after_outage", true);
+  config.trust_disks_after_outage = root.get_boolean("trust_disks_after_outage", false);
   if (root.has_key("formation_deadline"))
     config.formation_deadline = root.parse_string("formation_deadline", parse_time);
   config.marker_directory = std::filesystem::absolute(path).parent_path();

@@ -7,6 +7,7 @@
 #include "base/thread.h"
 #include "cli/commands.h"
 #include "cli/signals.h"
+#include "node/witness_file.h"
 #include "tools/dev/cluster_files.h"
 #include "tools/dev/cluster_flags.h"
 #include "tools/dev/cluster_report.h"
@@ -47,9 +48,14 @@ class DevSession {
   }
 
  private:
-  [[noreturn]] void exit_process(int exit_code) {
+  void shut_down_cluster() {
     is_exiting_ = true;
     cluster_.shut_down();
+    node::remove_obsolete_witness_files();
+  }
+
+  [[noreturn]] void exit_process(int exit_code) {
+    shut_down_cluster();
     std::_Exit(exit_code);
   }
 
@@ -93,8 +99,7 @@ class DevSession {
       listener_.serve_command([&](const std::string& line) {
         has_quit = is_quit_command(line);
         if (!has_quit) return dev::run_control_command(cluster_, line);
-        is_exiting_ = true;
-        cluster_.shut_down();
+        shut_down_cluster();
         return std::string();
       });
     }

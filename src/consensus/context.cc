@@ -41,8 +41,10 @@ Context::Context(Options core_options, const InitialState& state)
       has_member_marker(state.has_member_marker),
       may_predate_growth(state.may_predate_growth),
       marker_cluster_id(state.marker_cluster_id),
+      missing_position(state.missing_position),
       durable(restore_durable_state(options, state)),
-      log(options, state, durable.term, output.actions) {}
+      log(options, state, durable.term, output.actions),
+      is_witnessed(state.is_witnessed && !durable.is_disk_suspect) {}
 
 bool Context::is_fed_by_master() const {
   const Member* member = get_quorum().find_member(self);

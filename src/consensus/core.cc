@@ -76,6 +76,7 @@ struct Core::Components {
 
   TimePoint driver_time;
   DurableState stored_state;
+  uint64_t stored_state_hash = 0;
   uint64_t membership_version = 0;  // That `peers` was last given after recovery.
   bool has_requested_snapshot = false;
 };
@@ -326,6 +327,7 @@ void Core::Components::check_incarnation() {
   end_mastership();
   election.reset();
   if (!context.is_recovered) context.durable.is_disk_suspect = true;
+  context.is_witnessed = false;
   recovery.restart();
 }
 
@@ -397,6 +399,7 @@ Output Core::take_output() {
   context.log.evict_batches();
   if (context.durable != components_->stored_state) {
     components_->stored_state = context.durable;
+    components_->stored_state_hash = hash_durable_state(context.durable);
     context.output.durable_state = context.durable;
   }
   return std::exchange(context.output, {});
@@ -503,6 +506,20 @@ void Core::leave_quorum() {
 bool Core::is_log_final() const {
   const LocalLog& log = components_->context.log;
   return log.is_closed() && log.get_commit_index() == log.get_end().index;
+}
+
+Witness Core::get_witness() const {
+  const Context& context = components_->context;
+  const LogPosition flushed = get_position(context.log.get_shape(), context.log.get_flushed_index());
+  // A second rollback before the end of the recovery lacks the same votes.
+  const bool lacks_votes = !context.is_witnessed && is_more_recent(context.missing_position, flushed);
+  return {.cluster_id = context.durable.cluster_id,
+          .incarnation = context.get_incarnation(context.self),
+          .term = context.durable.term,
+          .state_hash = components_->stored_state_hash,
+          .next_state_hash = components_->stored_state_hash,
+          .flushed = lacks_votes ? context.missing_position : flushed,
+          .is_confirmed = context.is_witnessed};
 }
 
 RestartState Core::get_restart_state() const {

@@ -11,6 +11,7 @@
 #include "consensus/operator_action.h"
 #include "consensus/options.h"
 #include "consensus/output.h"
+#include "consensus/witness.h"
 
 namespace quorate::consensus {
 
@@ -87,6 +88,9 @@ class Core {
   // Whether the log has then stopped growing, and is committed.
   bool is_log_final() const;
 
+  // Call just after take_output. Store the result once that Output's durable_state is durable, and before its actions
+  // and messages.
+  Witness get_witness() const;
   // For the InitialState of the restart that installs a snapshot. The core may run on in between.
   RestartState get_restart_state() const;
 

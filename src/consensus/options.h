@@ -20,7 +20,8 @@ struct Options {
   std::vector<NodeConfig> nodes;  // Of the cluster file. The log's membership overrides them.
   bool allow_single_site = false;
   std::optional<std::string> preferred_master_site;
-  bool trusts_disks_after_outage = true;  // If false, only an operator can accept that risk.
+  // If false, a disk that no Witness agrees with is trusted only by an operator.
+  bool trusts_disks_after_outage = false;
   // From this wall time on, empty nodes form a cluster only with an operator's permission.
   std::optional<uint64_t> formation_deadline_ms;
   uint64_t random_seed = 0;  // Must differ between nodes and between starts.
@@ -72,6 +73,9 @@ struct InitialState {
   bool has_lost_commits = false;
   // The directory may be a copy from before a voter was added to a single site. Counts as `has_lost_commits`.
   bool may_predate_growth = false;
+  // These two are set by apply_witness.
+  bool is_witnessed = false;  // The disk is as this machine's last run left it, and that run had recovered with it.
+  LogPosition missing_position;  // One that this node has flushed, and that the log lacks.
   bool has_installed_snapshot = false;  // At this start.
   std::optional<RestartState> restart_state;
   bool has_member_marker = false;  // A record outside the directory shows that it has held commits.

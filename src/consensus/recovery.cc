@@ -26,6 +26,7 @@ Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialStat
   context.incarnation = previous->incarnation + 1;
   context.merge_incarnation({context.self, context.incarnation});
   context.is_recovered = previous->is_recovered;
+  context.is_witnessed |= context.is_recovered;
   if (context.is_recovered) context.durable.is_disk_suspect = context.durable.is_log_partial = false;
   first_incarnation_ = previous->first_incarnation;
   target_ = previous->recovery_target;
@@ -225,6 +226,7 @@ RecoveryEvidence Recovery::collect_evidence() const {
           .has_heard_other_master = context_.has_heard_other_master,
           .has_member_marker = context_.has_member_marker,
           .may_predate_growth = context_.may_predate_growth,
+          .is_witnessed = context_.is_witnessed,
           .accepted_log = get_accepted_log(),
           .replaying_peer = replaying_peer};
 }
@@ -311,7 +313,7 @@ void Recovery::complete() {
   replies_.clear();
   receipts_.clear();
   target_.reset();
-  context_.is_recovered = true;
+  context_.is_recovered = context_.is_witnessed = true;
   context_.operator_trust_end = {};
   context_.durable.is_disk_suspect = context_.durable.is_log_partial = false;
   context_.durable.voted_for = context_.self;  // An earlier incarnation may have voted in this term.

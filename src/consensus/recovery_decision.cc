@@ -79,6 +79,7 @@ class RecoveryRules {
   bool may_have_grown() const;
   bool may_faults_hide_growth() const;
   bool may_fork_history() const;
+  bool may_repeat_terms() const;
   std::string list_unresponsive_configured_voters() const;
 
   std::optional<std::string> describe_identity_problem() const;
@@ -119,7 +120,7 @@ RecoveryDecision RecoveryRules::make_decision() const {
       (!own_.is_discovering && !has_heard_of_later_commit && possible_voter_names.empty());
   const bool is_member = is_undisputed_member();
   if (!is_new && is_member && are_replies_sufficient && is_membership_current)
-    return CatchUp{most_recent_.log.end, !is_confirmed && may_fork_history(), is_confirmed};
+    return CatchUp{most_recent_.log.end, (!is_confirmed && may_fork_history()) || may_repeat_terms(), is_confirmed};
 
   if (const auto& accepted_log = evidence_.accepted_log;
       accepted_log && is_more_recent(*accepted_log, most_recent_.log)) {
@@ -135,7 +136,9 @@ RecoveryDecision RecoveryRules::make_decision() const {
   if (evidence_.accepted_log && is_member && most_recent_.log.end != LogPosition() &&
       has_quorum_of(DiskState::kSuspect))
     return trust_disks();
-  if (!evidence_.options.trusts_disks_after_outage || !is_member || has_heard_of_later_commit ||
+  // A witness is no proof, so it allows only what the option does.
+  const bool may_trust = evidence_.options.trusts_disks_after_outage || evidence_.is_witnessed;
+  if (!may_trust || !is_member || has_heard_of_later_commit ||
       !has_quorum_of(DiskState::kUnconfirmed))
     return wait;
   // A silent node of the cluster file must then have been removed, or not yet been added.
@@ -308,6 +311,13 @@ bool RecoveryRules::may_fork_history() const {
          std::ranges::any_of(membership_.members, [&](const Member& member) {
            return get_disk_state(member.id) <= DiskState::kSuspect;
          });
+}
+
+// Whether this voter's disk, and those that confirm it, may all have been rolled back together. That is outside the
+// fault model, but the lost terms may live on in a non-voter, a later member, an archive or a backup.
+bool RecoveryRules::may_repeat_terms() const {
+  return !evidence_.is_witnessed && !is_provisional(evidence_.cluster_id) && quorum_.has_voter(evidence_.self) &&
+         !is_blocked_by_intact_disks();
 }
 
 // Returns the names of the nodes of the cluster file that may have become voters, and have not replied.

@@ -29,6 +29,7 @@ struct RecoveryEvidence {
   bool has_heard_other_master = false;
   bool has_member_marker = false;
   bool may_predate_growth = false;
+  bool is_witnessed = false;
 
   std::optional<LogShape> accepted_log;  // Set while an operator's TrustDisk lasts.
   // A peer that still replays its log, and may have commits that the replies and this node lack.

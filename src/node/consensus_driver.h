@@ -12,6 +12,7 @@
 #include "node/snapshot/lag_detector.h"
 #include "node/turn_scheduler.h"
 #include "node/vote_gate.h"
+#include "node/witness_file.h"
 #include "node/write/write_router.h"
 
 namespace quorate::node {
@@ -28,6 +29,7 @@ class ConsensusDriver {
     boost::asio::io_context& network;
     boost::asio::io_context& disk;  // Reads the log for followers.
     DataDirectory& directory;
+    WitnessFile& witness_file;
     storage::Log& log;
     execution::Engine& engine;
     transport::Transport& transport;
@@ -125,6 +127,7 @@ class ConsensusDriver {
   bool needs_snapshot_ = false;  // The node is about to restart, so no write would get its outcome.
 
   std::optional<consensus::Output> held_output_;  // The part that has not been performed.
+  consensus::Witness held_witness_;
   TimePoint held_at_;
   std::vector<std::pair<NodeId, consensus::Message>> held_messages_;
   std::set<NodeId> reconnected_peers_;  // Meanwhile. Also those whose messages were dropped.

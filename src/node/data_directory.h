@@ -48,6 +48,7 @@ class DataDirectory {
   // Whether this node has lost entries that it had flushed, and has not served since. An operator can accept
   // the loss by deleting the marker file.
   bool has_lost_commits() const;
+  void mark_commit_loss() const;
   void clear_commit_loss() const;
   // Marks both kinds of loss and keeps the damaged segments, once for each damage. Call it before `log`
   // changes.
@@ -89,7 +90,6 @@ class DataDirectory {
   std::optional<VersionedContents> read_state_file(const std::filesystem::path& name,
                                                    uint32_t max_version) const;
   void check_identity(const std::string& cluster_name, const std::string& node_name) const;
-  void mark_commit_loss() const;
   std::optional<Quarantine::HistoryEnd> find_history_end() const;
   void quarantine_damaged_files() const;
   void stage_state(const std::filesystem::path& source) const;

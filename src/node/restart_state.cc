@@ -37,14 +37,13 @@ FailureHistory failure_history = kInheritedHistory.value_or(FailureHistory());
 
 constexpr const char* kRunFileName = "running";
 
-// Clock starts again with the machine.
+}  // namespace
+
 std::string read_boot_id() {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   return boot_id;
 }
-
-}  // namespace
 
 void export_restart_state(const consensus::RestartState& state) {
   export_value(kRestartStateName, state);
@@ -61,7 +60,7 @@ void export_failure_history(const FailureHistory& history) {
 }
 
 void begin_run(const std::filesystem::path& data_directory) {
-  const std::string boot_id = read_boot_id();
+  const std::string boot_id = read_boot_id();  // Clock starts again with the machine.
   std::string stored_boot_id;
   FailureHistory stored;
   std::ifstream file(data_directory / kRunFileName);

@@ -8,6 +8,9 @@
 
 namespace quorate::node {
 
+// Differs between any two starts of a machine.
+std::string read_boot_id();
+
 void export_restart_state(const consensus::RestartState& state);
 // Returns what the previous run exported, at most once.
 std::optional<consensus::RestartState> take_restart_state();

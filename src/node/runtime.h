@@ -36,6 +36,7 @@ class Runtime {
   void poll(TimePoint now);
   void continue_replay();
   void announce_replay(TimePoint now);
+  void consult_witness(consensus::InitialState& state);
   void process_engine_events();
   void expire_requests(TimePoint now);
   void sample_status(TimePoint now);
@@ -93,6 +94,7 @@ class Runtime {
   execution::Engine engine_;
   MemoryGuard memory_guard_;
   transport::Transport transport_;
+  WitnessFile witness_file_{config_, self_, directory_.get_log_path().parent_path()};
   LockRouter locks_;
   WriteRouter writes_;
   ClientGateway gateway_;

@@ -12,6 +12,8 @@
  * - A node restarts at most once, so the incarnations that a node knows are a set of nodes.
  *   The version of a master's list of incarnations is the size of that set.
  * - Site 0 may be rolled back, undetectably. An empty disk is the extreme case.
+ * - With WITNESS, a restart may be without a reboot. Only a disk that then agrees with the witness is trusted, and
+ *   no outage is outside the fault model. No node moves to another machine.
  * - Progress is checked as a safety property, with CHECK_PROGRESS: from any state, all faults may freeze
  *   around a connected, healthy quorum, and neither recovery nor a master outside it may then block it.
  * - Reads are checked as an invariant, with CHECK_READS: a read may begin in any state, and the nodes that
@@ -76,6 +78,7 @@ bool is_refusing[VOTER_COUNT];
 byte vote_bound[VOTER_COUNT]; /* No vote of this node was for the batch of a later term. */
 bool has_committed[VOTER_COUNT]; /* Of a master. Only BUG_READ_AT_COMMIT_INDEX needs it. */
 byte outage_peers[VOTER_COUNT]; /* Of a recovered node: those that may still take it for one that restarted. */
+byte witnessed; /* The recovering nodes whose disks agree with their witnesses. */
 
 /* Messages. */
 byte dropping_terms; /* The terms whose master must drop the refused batch. */
@@ -331,6 +334,36 @@ inline roll_back() {
   od
 }
 
+#ifdef BUG_WITNESS_OMITS_LOG
+#define WITNESS_HAS_LOG true
+#else
+#define WITNESS_HAS_LOG (log[self] == witness_log)
+#endif
+#ifdef BUG_WITNESS_OMITS_STATE
+#define WITNESS_HAS_STATE true
+#else
+#define WITNESS_HAS_STATE (DURABLE_STATE == witness_state)
+#endif
+#define DURABLE_STATE (term[self] + 8 * has_voted[self] + 16 * known_restarts[self])
+
+/* apply_witness. */
+inline restart_beside_witness() {
+  witness_log = log[self];
+  witness_state = DURABLE_STATE;
+  if
+  :: HAS(SITE_OF(0), self) -> roll_back()
+  :: true
+  fi;
+  if
+  :: WITNESS_HAS_LOG && WITNESS_HAS_STATE ->
+     witnessed = witnessed | BIT(self);
+     bad_disks = bad_disks & ~BIT(self) /* The checks then expect all of its votes on the disk. */
+  :: true /* A reboot, or an old disk. */
+  fi;
+  witness_log = 0;
+  witness_state = 0
+}
+
 #ifdef BUG_TRUST_OWN_SITE
 #define IS_TRUSTED(peer) HAS(SITE_OF(self), peer)
 #else
@@ -373,6 +406,13 @@ inline hear_from_peer(peer) {
 #define MAY_TRUST_DISKS (IS_QUORUM(REPLIED) && (REPLIED & ~SAME_OUTAGE) == 0)
 /* The fault model, in terms of the faults alone: a node's own rollback in a quorum's outage is two lost sites. */
 #define EXCEEDS_FAULT_MODEL HAS(in_outage & bad_disks, self)
+#if defined(BUG_TRUST_WITHOUT_WITNESS)
+#define MAY_TRUST_OWN_DISK true
+#elif defined(WITNESS)
+#define MAY_TRUST_OWN_DISK HAS(witnessed, self)
+#else
+#define MAY_TRUST_OWN_DISK (!EXCEEDS_FAULT_MODEL)
+#endif
 
 /* TrustDisk, by an operator who is right about this node's disk. The peers may have kept running. */
 #if defined(BUG_TRUST_BAD_DISK)
@@ -411,6 +451,7 @@ inline complete_recovery() {
   outage_peers[self] = unconfirmed[self];
   bad_disks = bad_disks & ~BIT(self);
   faulted = faulted & ~BIT(self);
+  witnessed = witnessed & ~BIT(self);
   misinformed = misinformed & ~BIT(self);
   in_outage = in_outage & ~BIT(self);
 #ifdef BUG_TRUST_WITHOUT_MASTER
@@ -525,6 +566,10 @@ inline interact(peer) {
 
 proctype Node(byte self) {
   byte committed_at_restart; /* A set of terms. */
+#ifdef WITNESS
+  byte witness_log;
+  short witness_state;
+#endif
 
   do
   :: interact(0)
@@ -545,14 +590,18 @@ proctype Node(byte self) {
   :: d_step { role[self] == MASTER && term[self] < MAX_TERM && MAY_DROP ->
               resign_to_drop() }
   :: atomic { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT ->
+#ifdef WITNESS
+              restart_beside_witness();
+#else
               if
               :: HAS(SITE_OF(0), self) -> roll_back()
               :: true
               fi;
+#endif
               d_step { note_commits_at_restart(); restart(); note_fault() } }
   :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES ->
               start_serving_reads(); complete_recovery(); share_vote_early() }
-  :: d_step { role[self] == RECOVERING && !HAS_ENOUGH_REPLIES && MAY_TRUST_DISKS && !EXCEEDS_FAULT_MODEL ->
+  :: d_step { role[self] == RECOVERING && !HAS_ENOUGH_REPLIES && MAY_TRUST_DISKS && MAY_TRUST_OWN_DISK ->
               trust_disks(); complete_recovery(); share_vote_early() }
 #ifdef OPERATOR_TRUSTS
   :: d_step { role[self] == RECOVERING && OPERATOR_MAY_TRUST -> trust_disks(); complete_recovery(); share_vote_early() }

@@ -24,6 +24,7 @@ NodeConfig make_node_config(std::string_view name) {
 Cluster::Cluster(uint64_t seed, std::string_view names) : environment(seed) {
   for (const std::string& name : split_names(names))
     environment.options.nodes.push_back(add_machine(name).get_config());
+  environment.options.trusts_disks_after_outage = true;
   environment.options.allow_single_site =
       !consensus::make_membership(environment.options.nodes).spans_two_sites();
 }

@@ -232,6 +232,10 @@ void FaultInjector::damage_disk(Node& node) {
   node.kill_process();
   const auto& copy = disk_copies_[node.get_id()];
   if (copy != nullptr && scheduler_.draw_chance(0.7)) {
+    if (scheduler_.draw_chance(0.4)) {
+      trace_fault("rollback without a reboot", {&node});
+      return node.roll_back_volume(*copy);
+    }
     const bool is_detectable = scheduler_.draw_chance(0.2);
     trace_fault(is_detectable ? "detectable rollback" : "rollback", {&node});
     node.restore_disk(*copy, is_detectable);

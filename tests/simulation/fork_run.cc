@@ -167,6 +167,7 @@ RunResult run_fork_simulation(uint64_t seed, const RunOptions& options) {
   const std::string_view layout = kLayouts.at(seed % kLayouts.size());
   Cluster cluster(seed, layout);
   draw_options(cluster);
+  cluster.environment.options.trusts_disks_after_outage = true;
   for (Node* node : cluster.get_all_nodes()) node->is_checked = false;
   FaultInjector injector(cluster, options.is_tracing);
 

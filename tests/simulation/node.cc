@@ -95,6 +95,11 @@ void Node::start_process() {
   replay_start_time_.reset();
 
   state.has_lost_data |= std::exchange(is_copy_detected_, false);
+  state.has_lost_commits = has_lost_commits_;
+  if (witness_) consensus::apply_witness(*witness_, id_, state);
+  if (state.has_lost_data && !has_bad_disk_)
+    throw PromiseViolation(get_name() + ": its intact disk counts as old or damaged");
+  has_lost_commits_ = state.has_lost_commits;
   state.has_installed_snapshot = restart_state_.has_value();
   state.restart_state = std::exchange(restart_state_, std::nullopt);
   state.connection_ages = std::exchange(conditions.connection_ages, {});
@@ -153,6 +158,7 @@ void Node::lose_power() {
   }
   kill_process();
   disk_->lose_power();
+  witness_.reset();
 }
 
 void Node::resume_process() {
@@ -174,6 +180,14 @@ void Node::restore_disk(const SimulatedFileSystem& copy, bool is_detectable) {
   is_copy_detected_ = is_detectable;
   has_bad_disk_ = has_restored_disk_ = true;
   has_undetectable_rollback_ = !is_detectable;
+  has_lost_commits_ = false;
+  witness_.reset();
+}
+
+void Node::roll_back_volume(const SimulatedFileSystem& copy) {
+  const std::optional<consensus::Witness> witness = witness_;
+  restore_disk(copy, /*is_detectable=*/false);
+  witness_ = witness;
 }
 
 void Node::run_input(Callback<Core&> input) {
@@ -201,6 +215,8 @@ void Node::process_output() {
   Core& core = *process_->core;
   const consensus::Output output = core.take_output();
   if (output.durable_state) process_->storage.store_durable_state(*output.durable_state);
+  witness_ = core.get_witness();
+  has_lost_commits_ &= !core.can_serve_reads();
   for (const consensus::Action& action : output.actions) {
     std::visit([this](const auto& alternative) { run_action(alternative); }, action);
   }

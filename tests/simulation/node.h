@@ -55,14 +55,16 @@ class Node {
 
   void start_process();
   void kill_process();
-  // Kills the process in the middle of its pending writes, and drops what it has not flushed.
+  // Kills the process in the middle of its pending writes, and drops the witness and what it has not flushed.
   void lose_power();
   void pause_process() { is_paused_ = true; }
   void resume_process();
 
   // These need the process to be down. The disk counts as bad until the node has recovered.
   void wipe_disk();
-  void restore_disk(const SimulatedFileSystem& copy, bool is_detectable);
+  void restore_disk(const SimulatedFileSystem& copy, bool is_detectable);  // Also reboots the machine.
+  // Restores `copy` without a reboot. Only the witness can show that.
+  void roll_back_volume(const SimulatedFileSystem& copy);
   std::unique_ptr<SimulatedFileSystem> copy_disk() const { return disk_->clone(); }
 
   // Runs `input` on the core and carries out the output: now, after a pause, or never if the node is down.
@@ -153,6 +155,8 @@ class Node {
   std::optional<TimePoint> replay_start_time_;
   bool is_paused_ = false;
   bool is_copy_detected_ = false;
+  bool has_lost_commits_ = false;  // The data directory's marker.
+  std::optional<consensus::Witness> witness_;  // Until a reboot.
   std::optional<consensus::RestartState> restart_state_;  // From a snapshot's installation to the start.
   size_t snapshot_count_ = 0;
 

@@ -171,7 +171,7 @@ TEST_F(OperatorTest, ResumptionAfterAnOutageCanWaitForAnOperator) {
   cluster_->environment.options.trusts_disks_after_outage = false;
   restart_processes(kSixVoters);
   expect_convergence();
-  cluster_->kill_processes(kSixVoters);
+  for (Node* node : cluster_->get_all_nodes()) node->lose_power();
   cluster_->start_processes("a1 a2 b1 b2");
   expect_wait("a1", "quorate trust-disk");
   for (const char* name : {"a1", "a2", "b1", "b2"}) run_action(name, TrustDisk{});

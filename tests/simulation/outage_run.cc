@@ -103,7 +103,7 @@ class OutageRun {
         continue;
       }
       scheduler_.draw_chance(0.5) ? node.lose_power() : node.kill_process();
-      if (fate == kRolledBack) node.restore_disk(*disk_copies_[index], /*is_detectable=*/false);
+      if (fate == kRolledBack) node.roll_back_volume(*disk_copies_[index]);
       if (fate == kWiped) node.wipe_disk();
       if (fate == kRestarted) intact_nodes.push_back(&node);
       if (fate != kAbsent && fate != kPaused) started_nodes.push_back(&node);

@@ -173,6 +173,7 @@ void draw_options(Cluster& cluster) {
   environment.network.options.disorder_probability = draw_one(scheduler, {0.0, 0.0, 0.01, 0.1});
 
   consensus::Options& options = environment.options;
+  options.trusts_disks_after_outage = scheduler.draw_chance(0.5);
   options.sends_to_each_voter = scheduler.draw_chance(0.2);
   options.shares_votes_between_sites = scheduler.draw_chance(0.4);
   options.max_unvoted_bytes = draw_one(scheduler, {kKiB, 4 * kKiB, kMiB});
@@ -218,7 +219,7 @@ RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
       cluster.commit_write(kStalledPhaseDuration);
     }
   } catch (const PromiseViolation& violation) {
-    result.has_exceeded_fault_model = checker.has_exceeded_fault_model();
+    result.has_exceeded_fault_model = cluster.environment.options.trusts_disks_after_outage && checker.has_exceeded_fault_model();
     if (!result.has_exceeded_fault_model)
       result.violation = fmt::format("{}\n{}", violation.what(), cluster.describe_nodes());
   }

@@ -8,6 +8,7 @@ from typing import Any, Callable, Generator, Iterator
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.cluster import Cluster, ClusterError, Connection
 from support.deployment import Deployment
 from support.postgres import run_postgres
@@ -40,6 +41,13 @@ def run_cluster(*flags: str, needs_emulation: bool = False) -> Iterator[Cluster]
     finally:
         _running_clusters.remove(cluster)
         cluster.close()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def remove_witnesses(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """A node's witness file remains while its data directory does, which pytest keeps."""
+    yield
+    remove_witness_files(tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture(scope="module")

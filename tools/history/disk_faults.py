@@ -4,6 +4,8 @@ import random
 import shutil
 from pathlib import Path
 
+from history.witness_files import remove_witness_files
+
 _SECTOR_BYTES = 512
 
 FILE_PATTERNS = ["state/pages/database.sqlite", "state/pages/checkpoint", "log/*.log", "state/records/*.sst",
@@ -51,7 +53,8 @@ def tear_log_tail(directory: Path, generator: random.Random) -> str:
 
 
 def restore_directory(directory: Path, copy: Path) -> str:
-    """Keeps the inode of the lock file, as a restored disk image would, so the node cannot detect it."""
+    """As after a reboot from a disk image, the lock file keeps its inode, and no witness remains."""
+    remove_witness_files(directory)
     for path in directory.iterdir():
         if path.is_dir():
             shutil.rmtree(path)
