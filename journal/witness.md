@@ -36,7 +36,7 @@ as long as the node has run nowhere else. So only the node's own witness matters
 The node may have run elsewhere, or the machine's memory may have been restored with its disk. So the witness never ends [the wait of two voters](bugs/two-restarts-wait-for-a-site.md), and confirms nothing to a peer.
 With those faults, the risk is that of the earlier default.
 
-`consensus.pml` with `WITNESS` drops the excuse for a rollback during an outage, and holds: SPIN. It fails if a disk is trusted without a witness, or if the witness omits the log or the durable state.
+`consensus.pml` with `WITNESS` drops the excuse for a rollback during an outage, and holds: for three voters and two terms (5.6 million states), and for two sites of two voters and one term (7.6 million). It fails if a disk is trusted without a witness, or if the witness omits the log or the durable state.
 Half of the simulator's runs use the default, without that excuse too. They roll volumes back with and without a reboot, and fail if an intact disk ever counts as old.
 
 ## The file

@@ -68,8 +68,8 @@ struct Context {
   Incarnation incarnation;
   uint64_t incarnation_list_version = 0;  // Counts the changes to `durable.incarnations`.
   bool is_recovered = false;              // Until then this node counts toward no quorum.
-  // The disk has all that this node has promised, unless the node has run on another machine since. Recovery or a
-  // Witness has shown that.
+  // The disk has all that this node has promised, unless the node has run on another machine since. Recovery
+  // or a Witness has shown that.
   bool is_witnessed;
   // Recovery has ended by trusting the disks, and no read index has arrived since. This node's own disk then
   // makes its votes safe, but a reply may have come from an old copy, so its log may lack earlier commits.

@@ -63,8 +63,8 @@ struct Core::Components {
 
   Context context;
   ClusterIdentity identity{context};
-  HistoryGuard history_guard{context};
   PeerMonitor peers{context};
+  HistoryGuard history_guard{context, peers};
   Recovery recovery;
   CatchUp catch_up;
   Election election{context, peers};
@@ -481,6 +481,10 @@ std::optional<std::string> Core::transfer_mastership(std::optional<NodeId> succe
 
 std::optional<std::string> Core::change_membership(const MembershipChange& change) {
   return components_->master ? components_->master->change_membership(change) : kNotMasterError;
+}
+
+bool Core::has_unlogged_membership_change() const {
+  return components_->master && components_->master->has_unlogged_change();
 }
 
 OperatorReply Core::run_operator_action(const OperatorAction& action) {

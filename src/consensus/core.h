@@ -79,6 +79,9 @@ class Core {
   // get_master and get_committed_membership show the outcome.
   std::optional<std::string> transfer_mastership(std::optional<NodeId> successor);
   std::optional<std::string> change_membership(const MembershipChange& change);
+  // Whether this is a master whose membership may yet change by a request that its log lacks: one that waits
+  // for the sequencer's pause, or one of an earlier master, until this term's first commit.
+  bool has_unlogged_membership_change() const;
   OperatorReply run_operator_action(const OperatorAction& action);
   // Hands over any mastership and seeks no other. Keep running until get_master names another node,
   // or for a second at most: the successor may need this node's vote.
@@ -88,8 +91,8 @@ class Core {
   // Whether the log has then stopped growing, and is committed.
   bool is_log_final() const;
 
-  // Call just after take_output. Store the result once that Output's durable_state is durable, and before its actions
-  // and messages.
+  // Call just after take_output. Store the result once that Output's durable_state is durable, and before its
+  // actions and messages.
   Witness get_witness() const;
   // For the InitialState of the restart that installs a snapshot. The core may run on in between.
   RestartState get_restart_state() const;

@@ -48,11 +48,21 @@ bool HistoryGuard::admit_message(NodeId from, const Message& message) {
   if (!has_conflict || ping == nullptr) return !has_conflict;
   // The sender may lack the evidence, such as DurableState::unlogged_resumptions.
   context_.send_message(from, CommitConflict{message.committed});
-  // Old copies of one site's disks can be a whole quorum, of the membership before the cluster grew.
-  const Quorum& quorum = context_.get_quorum();
-  is_membership_superseded_ |= !ping->is_reply && ping->status.is_following && !quorum.has_voter(from) &&
-                               !quorum.get_memberships().back().spans_two_sites();
+  is_membership_superseded_ |= shows_later_membership(from, *ping);
   return false;
+}
+
+// Old copies of one site's disks can be a whole quorum, of the membership before the cluster grew. `ping` is
+// of another history. After a pause, its sender still reports the master that it followed before.
+bool HistoryGuard::shows_later_membership(NodeId from, const Ping& ping) const {
+  const Quorum& quorum = context_.get_quorum();
+  const NodeId master = ping.status.master;
+  const bool is_master_in_own_history = master == context_.self || (peers_.find_status(master) != nullptr &&
+                                                                    !conflicting_peers_.contains(master));
+  // With the same voters, only one history has a quorum anyway.
+  return !ping.is_reply && ping.status.is_following && !quorum.has_voter(from) &&
+         !quorum.get_memberships().back().spans_two_sites() &&
+         ping.status.voter_hash != quorum.hash_voters() && !is_master_in_own_history;
 }
 
 void HistoryGuard::on_replay_notice(const ReplayNotice& notice) {

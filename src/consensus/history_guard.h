@@ -3,6 +3,7 @@
 #include <map>
 
 #include "consensus/context.h"
+#include "consensus/peer_monitor.h"
 
 namespace quorate::consensus {
 
@@ -11,7 +12,7 @@ namespace quorate::consensus {
 // its terms.
 class HistoryGuard {
  public:
-  explicit HistoryGuard(Context& context) : context_(context) {}
+  HistoryGuard(Context& context, const PeerMonitor& peers) : context_(context), peers_(peers) {}
 
   // Returns whether the core may process `message`.
   bool admit_message(NodeId from, const Message& message);
@@ -25,12 +26,14 @@ class HistoryGuard {
  private:
   void record_expulsion(bool is_expelled, std::span<const Resumption> resumptions, Index index);
   bool lacks_forced_quorum(std::span<const Resumption> resumptions) const;
+  bool shows_later_membership(NodeId from, const Ping& ping) const;
   bool update_conflict(NodeId from, const Message& message);
   bool proves_conflict(const Message& message) const;
   bool is_own_commit(LogPosition position) const;
   bool is_left_behind(NodeId from, const Message& message, bool has_conflict) const;
 
   Context& context_;
+  const PeerMonitor& peers_;
   // The peers with another history. Only a restart changes a node's history.
   std::map<NodeId, Incarnation> conflicting_peers_;
   bool is_membership_superseded_ = false;

@@ -282,7 +282,13 @@ void Master::start_handover(Handover handover) {
 }
 
 void Master::advance_handover() {
-  if (sequencer_state_ == SequencerState::kPausing) return;
+  if (sequencer_state_ == SequencerState::kPausing) {
+    // On a slow disk a command may take long to end, and no write commits meanwhile.
+    if (!context_.log_health.is_slow() || context_.now - handover_->start_time < kPauseTimeout) return;
+    stop_sequencer();
+    handover_->is_required = true;
+    handover_->start_time = context_.now;
+  }
   // The successor may be about to stop too, and then no later term commits the rest of the log.
   if (context_.is_shutting_down && sequencer_state_ == SequencerState::kPaused && !is_log_committed() &&
       context_.now - handover_->start_time < kHandoverTimeout)

@@ -21,6 +21,10 @@ class Master {
   bool append(Batch batch);
   void on_sequencer_paused();
   std::optional<std::string> transfer_mastership(std::optional<NodeId> successor);
+  // See Core.
+  bool has_unlogged_change() const {
+    return next_membership_ || context_.log.get_commit_index() < term_start_index_;
+  }
   std::optional<std::string> change_membership(const MembershipChange& change);
 
   void run_timers();

@@ -42,6 +42,9 @@ struct PeerStatus {
   std::vector<Resumption> resumptions;  // See History.
   bool has_conflicting_commit = false;  // See Context.
 
+  NodeId master;            // 0 if unknown.
+  uint64_t voter_hash = 0;  // See Quorum::hash_voters.
+
   History get_history() const { return {committed, resumptions}; }
 };
 

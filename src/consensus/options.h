@@ -74,8 +74,9 @@ struct InitialState {
   // The directory may be a copy from before a voter was added to a single site. Counts as `has_lost_commits`.
   bool may_predate_growth = false;
   // These two are set by apply_witness.
-  bool is_witnessed = false;  // The disk is as this machine's last run left it, and that run had recovered with it.
-  LogPosition missing_position;  // One that this node has flushed, and that the log lacks.
+  bool is_witnessed =
+      false;  // The disk is as this machine's last run left it, and that run had recovered with it.
+  LogPosition missing_position;         // One that this node has flushed, and that the log lacks.
   bool has_installed_snapshot = false;  // At this start.
   std::optional<RestartState> restart_state;
   bool has_member_marker = false;  // A record outside the directory shows that it has held commits.

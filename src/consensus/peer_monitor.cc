@@ -135,7 +135,9 @@ PeerStatus PeerMonitor::make_status() const {
           .log_end = log.get_end(),
           .wall_time_ms = context_.options.get_wall_time_ms(),
           .resumptions = log.get_memberships().get_committed().resumptions,
-          .has_conflicting_commit = context_.conflicting_commit.has_value()};
+          .has_conflicting_commit = context_.conflicting_commit.has_value(),
+          .master = context_.master.value_or(NodeId()),
+          .voter_hash = context_.get_quorum().hash_voters()};
 }
 
 // Returns the round trip to the nearest quorum. A peer that is unreachable or cannot vote counts with its

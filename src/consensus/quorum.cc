@@ -55,6 +55,12 @@ Index Quorum::get_voted_index(absl::FunctionRef<Index(NodeId)> get_vote) const {
   return result;
 }
 
+uint64_t Quorum::hash_voters() const {
+  uint64_t hash = 0;
+  for (const NodeId id : voters_) hash += id.value;  // Each is a hash already.
+  return hash;
+}
+
 bool Quorum::has_voter(NodeId id) const {
   return std::ranges::binary_search(voters_, id);
 }

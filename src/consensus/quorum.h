@@ -26,6 +26,7 @@ class Quorum {
   const std::vector<Membership>& get_memberships() const { return memberships_; }
   // The nodes that vote in any of the memberships, sorted.
   const std::vector<NodeId>& get_voters() const { return voters_; }
+  uint64_t hash_voters() const;  // Of get_voters.
   bool has_voter(NodeId id) const;
   // Looks in the newest membership first. Returns nullptr if none has `id`.
   const Member* find_member(NodeId id) const;

@@ -120,7 +120,8 @@ RecoveryDecision RecoveryRules::make_decision() const {
       (!own_.is_discovering && !has_heard_of_later_commit && possible_voter_names.empty());
   const bool is_member = is_undisputed_member();
   if (!is_new && is_member && are_replies_sufficient && is_membership_current)
-    return CatchUp{most_recent_.log.end, (!is_confirmed && may_fork_history()) || may_repeat_terms(), is_confirmed};
+    return CatchUp{most_recent_.log.end, (!is_confirmed && may_fork_history()) || may_repeat_terms(),
+                   is_confirmed};
 
   if (const auto& accepted_log = evidence_.accepted_log;
       accepted_log && is_more_recent(*accepted_log, most_recent_.log)) {
@@ -138,8 +139,7 @@ RecoveryDecision RecoveryRules::make_decision() const {
     return trust_disks();
   // A witness is no proof, so it allows only what the option does.
   const bool may_trust = evidence_.options.trusts_disks_after_outage || evidence_.is_witnessed;
-  if (!may_trust || !is_member || has_heard_of_later_commit ||
-      !has_quorum_of(DiskState::kUnconfirmed))
+  if (!may_trust || !is_member || has_heard_of_later_commit || !has_quorum_of(DiskState::kUnconfirmed))
     return wait;
   // A silent node of the cluster file must then have been removed, or not yet been added.
   const bool lacks_only_non_members =
@@ -313,11 +313,12 @@ bool RecoveryRules::may_fork_history() const {
          });
 }
 
-// Whether this voter's disk, and those that confirm it, may all have been rolled back together. That is outside the
-// fault model, but the lost terms may live on in a non-voter, a later member, an archive or a backup.
+// Whether this voter's disk, and those that confirm it, may all have been rolled back together. That is
+// outside the fault model, but the lost terms may live on in a non-voter, a later member, an archive or a
+// backup.
 bool RecoveryRules::may_repeat_terms() const {
-  return !evidence_.is_witnessed && !is_provisional(evidence_.cluster_id) && quorum_.has_voter(evidence_.self) &&
-         !is_blocked_by_intact_disks();
+  return !evidence_.is_witnessed && !is_provisional(evidence_.cluster_id) &&
+         quorum_.has_voter(evidence_.self) && !is_blocked_by_intact_disks();
 }
 
 // Returns the names of the nodes of the cluster file that may have become voters, and have not replied.

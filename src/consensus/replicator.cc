@@ -250,10 +250,31 @@ bool Replicator::should_wait_for_site(const Progress& follower) const {
   });
 }
 
+// The neighbor may have a whole log to copy, while `follower` lacks a few batches.
+bool Replicator::update_site_wait(Progress& follower) {
+  std::optional<TimePoint>& start = follower.site_wait_start;
+  if (start && context_.now - *start >= 2 * kSiteWaitTimeout) start.reset();
+  if (start && context_.now - *start >= kSiteWaitTimeout) return false;
+  if (!should_wait_for_site(follower) || completes_quorum(follower)) return false;
+  if (!start) start = context_.now;
+  return true;
+}
+
+// Whether the followers that have been sent all commits are a quorum with `follower`, but not without it.
+bool Replicator::completes_quorum(const Progress& follower) const {
+  const auto is_current = [&](NodeId id) {
+    const Progress* other = find_follower(id);
+    return id == context_.self || (other != nullptr && other->is_active(context_.now) &&
+                                   other->next_index > context_.log.get_commit_index());
+  };
+  const Quorum& quorum = context_.get_quorum();
+  return !quorum.is_reached(is_current) &&
+         quorum.is_reached([&](NodeId id) { return id == follower.id || is_current(id); });
+}
+
 void Replicator::send_batches(Progress& follower) {
   LocalLog& log = context_.log;
-  while (follower.next_index <= log.get_end().index && can_send(follower) &&
-         !should_wait_for_site(follower)) {
+  while (follower.next_index <= log.get_end().index && can_send(follower) && !update_site_wait(follower)) {
     Index last_index = log.get_end().index;
     for (const Progress& other : followers_) {
       if (other.next_index <= follower.next_index || !can_share_copy(follower, other)) continue;

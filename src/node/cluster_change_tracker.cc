@@ -107,12 +107,24 @@ OptionalOutcome find_outcome(const Core& core, const RemoveNode& change, Request
   return check_mastership(core, request);
 }
 
-OptionalOutcome start_request(Core& core, Request& request, TimePoint now) {
+bool changes_membership(const Request& request) {
+  return !std::holds_alternative<TransferMaster>(request.change);
+}
+
+// A request is compared with the log's membership, so it must wait for the earlier changes that the log
+// lacks.
+OptionalOutcome start_request(Core& core, Request& request, bool has_earlier_change, TimePoint now) {
   if (core.get_role() != consensus::Role::kMaster) {
     const Member* master = find_master(core);
     return Error{sqlstate::kCannotConnectNow,
                  fmt::format("this node is not the master, which is {}",
                              master != nullptr ? master->config.name : "unknown")};
+  }
+  if (changes_membership(request) && (has_earlier_change || core.has_unlogged_membership_change())) {
+    request.submitted_at = now;  // kRefusalRetryPeriod follows this wait.
+    if (!poll_interrupt(request.interrupt, now)) return std::nullopt;
+    return Error{sqlstate::kObjectNotInPrerequisiteState,
+                 "another change of membership or of master is in progress"};
   }
   std::optional<Error> error =
       std::visit([&](const auto& change) { return start_change(core, change); }, request.change);
@@ -127,8 +139,8 @@ OptionalOutcome start_request(Core& core, Request& request, TimePoint now) {
   return is_final ? OptionalOutcome(std::move(*error)) : std::nullopt;
 }
 
-OptionalOutcome advance_request(Core& core, Request& request, TimePoint now) {
-  if (!request.start_term) return start_request(core, request, now);
+OptionalOutcome advance_request(Core& core, Request& request, bool has_earlier_change, TimePoint now) {
+  if (!request.start_term) return start_request(core, request, has_earlier_change, now);
   OptionalOutcome outcome = std::visit(
       [&](const auto& change) { return find_outcome(core, change, request, now); }, request.change);
   if (outcome || !poll_interrupt(request.interrupt, now)) return outcome;
@@ -150,10 +162,12 @@ void ClusterChangeTracker::advance_changes(Core& core, TimePoint now) {
   static auto& gauge = metrics::get_gauge("quorate_pending_cluster_changes",
                                           "Changes of the cluster that have no outcome yet");
   gauge.Set(static_cast<double>(requests_.size()));
+  bool has_unstarted_change = false;
   for (Request& request : std::exchange(requests_, {})) {
-    if (OptionalOutcome outcome = advance_request(core, request, now)) {
+    if (OptionalOutcome outcome = advance_request(core, request, has_unstarted_change, now)) {
       request.on_outcome(std::move(*outcome));
     } else {
+      has_unstarted_change |= changes_membership(request) && !request.start_term;
       requests_.push_back(std::move(request));
     }
   }

@@ -37,7 +37,8 @@ fs::path get_witness_directory() {
 }
 
 fs::path make_witness_path(const ClusterConfig& config, const NodeConfig& self) {
-  const uint64_t hash = XXH3_64bits_withSeed(config.secret.data(), config.secret.size(), make_node_id(self).value);
+  const uint64_t hash =
+      XXH3_64bits_withSeed(config.secret.data(), config.secret.size(), make_node_id(self).value);
   return get_witness_directory() / fmt::format("{}{}-{:016x}{}", kNamePrefix, self.name, hash, kExtension);
 }
 
@@ -78,8 +79,9 @@ WitnessFile::WitnessFile(const ClusterConfig& config, const NodeConfig& self, co
   try {
     map_file();
   } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot use the witness file {}: {}; every start of this node counts as a reboot of its machine",
-                 path_.string(), error.what());
+    spdlog::warn(
+        "cannot use the witness file {}: {}; every start of this node counts as a reboot of its machine",
+        path_.string(), error.what());
     return;
   }
   const auto boot_id = make_field<Contents::kBootIdBytes>(read_boot_id());
@@ -133,8 +135,8 @@ void WitnessFile::remove_file() const {
 
 void remove_obsolete_witness_files() {
   std::error_code error;
-  for (fs::directory_iterator entry(get_witness_directory(), error); !error && entry != fs::directory_iterator();
-       entry.increment(error)) {
+  for (fs::directory_iterator entry(get_witness_directory(), error);
+       !error && entry != fs::directory_iterator(); entry.increment(error)) {
     const fs::path& path = entry->path();
     if (path.extension() != kExtension || !path.filename().string().starts_with(kNamePrefix)) continue;
     const int descriptor = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
@@ -144,7 +146,8 @@ void remove_obsolete_witness_files() {
     if (is_own_file(descriptor) && read(descriptor, text.data(), text.size() - 1) >= 0) {
       const fs::path data_directory = text.data();  // Empty while the file is being created.
       std::error_code ignored;
-      const bool is_old = fs::last_write_time(path, ignored) < fs::file_time_type::clock::now() - kMinObsoleteAge;
+      const bool is_old =
+          fs::last_write_time(path, ignored) < fs::file_time_type::clock::now() - kMinObsoleteAge;
       const bool is_obsolete = is_old ? is_missing(data_directory)
                                       : !data_directory.empty() && is_missing(data_directory.parent_path());
       if (is_obsolete && flock(descriptor, LOCK_EX | LOCK_NB) == 0) unlink(path.c_str());

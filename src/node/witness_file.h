@@ -10,12 +10,13 @@
 namespace quorate::node {
 
 // Holds a node's consensus::Witness in a mapped file on a tmpfs: in systemd's RUNTIME_DIRECTORY, or else in
-// /dev/shm. The file's name depends on the node's name, its peer address and the cluster's secret. Without such a
-// file system, it logs a warning and holds nothing. Not thread-safe.
+// /dev/shm. The file's name depends on the node's name, its peer address and the cluster's secret. Without
+// such a file system, it logs a warning and holds nothing. Not thread-safe.
 class WitnessFile {
  public:
   // The process must be listening on the node's peer address, so that no other uses the file.
-  WitnessFile(const ClusterConfig& config, const NodeConfig& self, const std::filesystem::path& data_directory);
+  WitnessFile(const ClusterConfig& config, const NodeConfig& self,
+              const std::filesystem::path& data_directory);
   WitnessFile(const WitnessFile&) = delete;
   WitnessFile& operator=(const WitnessFile&) = delete;
   ~WitnessFile();

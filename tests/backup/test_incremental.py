@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.database_file import flip_stored_bit
 from support.deployment import run_quorate
 from support.sql import make_series
@@ -97,6 +98,7 @@ def test_backup_after_a_rollback_that_repeats_terms_is_full(deploy, tmp_path):
     for name in ("state", "log"):
         shutil.rmtree(node.data_directory / name)
     shutil.copytree(tmp_path / "image", node.data_directory, dirs_exist_ok=True)
+    remove_witness_files(node.data_directory)
     deployment.start_nodes()
     for _ in range(3):
         node.query("UPDATE second SET value = value + 1")

@@ -12,8 +12,9 @@ import time
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.administration import reserve_port
-from support.membership import share_secret, split_tables, wait_for_reason
+from support.membership import share_secret, split_tables, trust_disks_after_outage, wait_for_reason
 from support.waiting import wait_until
 
 
@@ -121,7 +122,9 @@ def test_last_write_before_an_idle_period_raises_the_conflict_alarm(deploy, tmp_
     for node in (a1, b1):
         deployment.kill_node(node)
 
-    # The copy is undetectable if it keeps the inode of the lock file.
+    # After a reboot, the copy is undetectable if it keeps the inode of the lock file.
+    trust_disks_after_outage(deployment)
+    remove_witness_files(b1.data_directory)
     (b1.data_directory / "lock").replace(copy / "lock")
     shutil.rmtree(b1.data_directory)
     copy.rename(b1.data_directory)

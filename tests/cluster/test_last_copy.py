@@ -9,7 +9,9 @@ from contextlib import closing
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.database_file import find_database_file, flip_stored_bit
+from support.membership import trust_disks_after_outage
 from support.waiting import wait_until
 
 SINGLE_NODE = ("a1",)
@@ -123,6 +125,7 @@ def test_absent_voter_keeps_a_write_that_a_rollback_of_a_second_site_lost(
         deploy, tmp_path, knows_commit, needs_snapshot):
     deployment = start_with_checkpoint(deploy, THREE_NODES)
     deployment.set_keys(log_retention="1MiB")
+    trust_disks_after_outage(deployment)
     absent, rolled_back, lagging = deployment.nodes
     # After a restart, the lagging voter would know a later incarnation, and detect the rollback.
     process_id = deployment.get_process_id(rolled_back)
@@ -137,6 +140,7 @@ def test_absent_voter_keeps_a_write_that_a_rollback_of_a_second_site_lost(
     deployment.kill_node(rolled_back)
     for name in ("log", "state"):  # The lock file keeps its inode, so the rollback is undetectable.
         shutil.rmtree(rolled_back.data_directory / name)
+    remove_witness_files(rolled_back.data_directory)
     shutil.copytree(tmp_path / "copy", rolled_back.data_directory, dirs_exist_ok=True)
     for _ in range(2 if needs_snapshot else 0):  # Each stop writes a checkpoint, which trims the log.
         start_pair(deployment, rolled_back, lagging)

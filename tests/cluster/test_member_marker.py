@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.cluster import BINARY
 from support.frozen_clock import freeze_monotonic_clock
 from support.membership import add_nodes, allow_single_site, replace_machine, wait_for_marker, wait_for_reason
@@ -87,6 +88,7 @@ def test_copy_of_a_former_sole_voter_waits_for_the_other_voters(deploy, tmp_path
     else:
         shutil.rmtree(node.data_directory)
     shutil.copytree(copy, node.data_directory, dirs_exist_ok=True)
+    remove_witness_files(node.data_directory)
     deployment.start_node(node)
     wait_for_reason(node, "may predate the addition of a voter")
     addition.start_nodes()

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.administration import reserve_port
 from support.cluster import Cluster
 from support.deployment import run_quorate
@@ -116,12 +117,12 @@ def test_trust_disk_ends_the_wait_of_two_restarted_voters(deploy, are_disks_empt
 
 def test_resumption_after_an_outage_can_wait_for_an_operator(deploy):
     deployment = deploy("a1", "b1", "c1")
-    text = deployment.config_file.read_text()
-    deployment.config_file.write_text(f"trust_disks_after_outage = false\n{text}")
     start_with_one_row(deployment)
     survivors = deployment.nodes[:2]
-    deployment.kill_node(deployment.nodes[2])
-    restart_together(deployment, survivors)
+    kill_nodes(deployment, deployment.nodes)
+    remove_witness_files(deployment.config_file.parent)
+    for node in survivors:
+        deployment.start_node(node)
     for node in survivors:  # A node logs its wait only after twice the delay of an automatic resumption.
         wait_until(lambda: "see `quorate trust-disk" in node.read_log(), f"{node.name} logs its wait")
     deployment.run_command("trust-disk", CONSENT)

@@ -6,7 +6,9 @@ import time
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.load import Load
+from support.membership import trust_disks_after_outage
 from support.processes import suspend_thread
 from support.waiting import wait_until
 
@@ -19,6 +21,7 @@ def start_sites(start_cluster):
     def start(*flags):
         cluster = start_cluster("--preferred-master-site", "a", *flags, needs_emulation=True)
         cluster.wait_for_master_in("a").query("CREATE TABLE items (value TEXT)")
+        trust_disks_after_outage(cluster)
         return cluster
     return start
 
@@ -33,11 +36,12 @@ def copy_site_b(cluster, output_directory):
 
 
 def roll_back_site_b(cluster, copy_directory):
-    """Keeps the inode of the lock file, so the nodes cannot detect the copy."""
+    """Keeps the inode of the lock file, and removes the witness, so the nodes cannot detect the copy."""
     cluster.control("kill b")
     for node in cluster.nodes:
         if node.site == "b":
             remove_log_and_state(node)
+            remove_witness_files(node.data_directory)
             shutil.copytree(copy_directory / node.name, node.data_directory, dirs_exist_ok=True)
 
 

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from history.witness_files import remove_witness_files
 from support.cluster import Cluster
 from support.disk_faults import DiskFaults
 from support.membership import (add_nodes, allow_single_site, roll_back_volume, save_volume, share_secret,
@@ -59,6 +60,7 @@ def test_restarted_voters_wait_for_the_replay_of_a_more_recent_log(deploy, tmp_p
     insert_row([a1, b1])
     deployment.kill_node(a1)
     roll_back_volume(deployment, b1, image)
+    remove_witness_files(b1.data_directory)
     with stall_replay(deployment, a1, tmp_path / "faults"):
         for node in (b1, c1):
             deployment.start_node(node)

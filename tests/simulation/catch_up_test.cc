@@ -163,5 +163,32 @@ TEST_F(CatchUpTest, NodeTakesAnotherSnapshotOnlyAfterItHasCaughtUp) {
   EXPECT_EQ(count_snapshots(), 2);
 }
 
+TEST_F(CatchUpTest, VoterDoesNotWaitForANeighborThatCopiesTheLog) {
+  for (const bool is_needed : {false, true}) {
+    cluster_.emplace(1, kSixVoters);
+    cluster_->environment.options.max_unvoted_bytes = 256 * kKiB;
+    cluster_->environment.options.max_append_bytes = 32 * kKiB;
+    cluster_->environment.options.preferred_master_site = "a";
+    start_and_settle(kSixVoters);
+    cluster_->set_write_load(20ms, 32 * kKiB);
+    cluster_->run_for(6s);
+    cluster_->set_write_load(20ms);
+    get_network().options.site_bytes_per_second = 600e3;
+    wipe_and_restart("c2");
+    cluster_->run_for(1s);
+    cluster_->isolate_nodes("c1");
+    cluster_->run_for(600ms);
+    get_network().heal_all_links();
+    if (is_needed) {
+      cluster_->kill_processes("b1");
+      EXPECT_LT(measure_longest_commit_gap(4s), 1s);
+    } else {
+      cluster_->run_for(4s);
+      EXPECT_GT(get_node("c1").get_applied_index() + 100, cluster_->get_commit_index());
+    }
+    EXPECT_FALSE(get_node("c2").has_recovered());
+  }
+}
+
 }  // namespace
 }  // namespace quorate::simulation

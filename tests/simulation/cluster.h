@@ -21,7 +21,8 @@ NodeConfig make_node_config(std::string_view name);
 // their names, separated by spaces.
 class Cluster {
  public:
-  // `names` are the nodes of the cluster file. No process is started. Unlike by default, the nodes trust their disks after an outage, so that no scenario avoids that rule.
+  // `names` are the nodes of the cluster file. No process is started. Unlike by default, the nodes trust
+  // their disks after an outage, so that no scenario avoids that rule.
   Cluster(uint64_t seed, std::string_view names);
 
   // Adds a machine that the cluster file of the others does not list.

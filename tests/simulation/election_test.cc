@@ -198,6 +198,15 @@ TEST_F(ElectionTest, NewMasterLeavesASlowDiskWithin3Seconds) {
   EXPECT_NE(get_master().get_config().site, "a");
 }
 
+TEST_F(ElectionTest, MasterLeavesASlowDiskAlthoughACommandDoesNotEnd) {
+  form_with_master_a1();
+  cluster_->set_write_load(20ms);
+  for (Node* node : cluster_->get_nodes("a1 a2"))
+    node->conditions = {.min_flush_time = 100ms, .pause_time = 60s};
+  cluster_->run_for(3500ms);
+  EXPECT_NE(get_master().get_config().site, "a");
+}
+
 TEST_F(ElectionTest, MasterWhoseBatchesDoNotArriveResigns) {
   form_with_master_a1();
   const NodeId master_id = get_master().get_id();

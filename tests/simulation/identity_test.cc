@@ -423,6 +423,28 @@ TEST_F(IdentityTest, LaterMemberDetectsThatTheClusterResumedFromCopies) {
 }
 
 // The copy is undetectable and the other voters are unreachable, so a1 commits alone. It alone must stop.
+TEST_F(IdentityTest, ResumedNonVoterDoesNotStopVotersThatWereRestored) {
+  for (const bool is_master_absent : {false, true}) {
+    form_cluster("a1 a2 a3 an1");
+    move_mastership("a1");
+    const DiskCopies copies = copy_disks("a1 a2 a3");
+    commit_writes(3);
+    Node& non_voter = get_node("an1");
+    non_voter.pause_process();
+    cluster_->isolate_nodes("an1");
+    for (Node* node : cluster_->get_all_nodes()) node->is_checked = false;
+    restore_disks(copies, /*is_detectable=*/!is_master_absent);
+    const std::string_view names = is_master_absent ? "a2 a3" : "a1 a2 a3";
+    cluster_->start_processes(names);
+    commit_writes(3);
+    get_network().heal_all_links();
+    non_voter.resume_process();
+    cluster_->run_for(2s);
+    EXPECT_TRUE(non_voter.get_core().get_alarm());
+    for (const Node* node : cluster_->get_nodes(names)) EXPECT_FALSE(node->get_core().get_alarm());
+  }
+}
+
 TEST_F(IdentityTest, FormerSoleVoterDoesNotExcludeTheQuorum) {
   form_cluster("a1");
   const DiskCopies copies = copy_disks("a1");

@@ -394,7 +394,8 @@ void Node::run_action(const consensus::StartSequencer& action) {
 void Node::run_action(const consensus::PauseSequencer& /*action*/) {
   const Term term = process_->sequencer->term;
   process_->sequencer.reset();
-  schedule_input(kSequencerDelay, [term](Core& core) { core.on_sequencer_paused(term); });
+  schedule_input(kSequencerDelay + conditions.pause_time,
+                 [term](Core& core) { core.on_sequencer_paused(term); });
 }
 
 void Node::run_action(const consensus::StopSequencer& /*action*/) {

@@ -42,6 +42,7 @@ struct NodeConditions {
   bool is_executor_stopped = false;
   bool is_healthy = true;
   Duration clock_offset{};
+  Duration pause_time{};                       // For the sequencer's running commands to end.
   Duration replay_time{};                      // From start_process to the start of the core.
   std::map<NodeId, Duration> connection_ages;  // For the next start. See consensus::InitialState.
 };
@@ -155,8 +156,8 @@ class Node {
   std::optional<TimePoint> replay_start_time_;
   bool is_paused_ = false;
   bool is_copy_detected_ = false;
-  bool has_lost_commits_ = false;  // The data directory's marker.
-  std::optional<consensus::Witness> witness_;  // Until a reboot.
+  bool has_lost_commits_ = false;                         // The data directory's marker.
+  std::optional<consensus::Witness> witness_;             // Until a reboot.
   std::optional<consensus::RestartState> restart_state_;  // From a snapshot's installation to the start.
   size_t snapshot_count_ = 0;
 

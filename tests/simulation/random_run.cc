@@ -219,7 +219,8 @@ RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
       cluster.commit_write(kStalledPhaseDuration);
     }
   } catch (const PromiseViolation& violation) {
-    result.has_exceeded_fault_model = cluster.environment.options.trusts_disks_after_outage && checker.has_exceeded_fault_model();
+    result.has_exceeded_fault_model =
+        cluster.environment.options.trusts_disks_after_outage && checker.has_exceeded_fault_model();
     if (!result.has_exceeded_fault_model)
       result.violation = fmt::format("{}\n{}", violation.what(), cluster.describe_nodes());
   }

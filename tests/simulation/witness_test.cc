@@ -74,7 +74,8 @@ TEST_F(WitnessTest, SoleVoterWaitsAfterEachRollback) {
     roll_back_volumes(copies);
     cluster_->start_processes("a1");
     EXPECT_FALSE(cluster_->commit_write(kWaitTimeout));
-    EXPECT_THAT(get_node("a1").get_core().get_wait_reason(), testing::Optional(testing::HasSubstr("lost data")));
+    EXPECT_THAT(get_node("a1").get_core().get_wait_reason(),
+                testing::Optional(testing::HasSubstr("lost data")));
   }
 }
 

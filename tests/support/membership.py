@@ -4,7 +4,8 @@ import re
 import shutil
 from pathlib import Path
 
-from support.cluster import Node
+from history.witness_files import remove_witness_files
+from support.cluster import Cluster, Node
 from support.deployment import Deployment
 from support.waiting import wait_until
 
@@ -23,7 +24,8 @@ def allow_single_site(deployment: Deployment) -> None:
     deployment.config_file.write_text(text.replace("allow_single_site = false", "allow_single_site = true"))
 
 
-def trust_disks_after_outage(deployment: Deployment) -> None:
+def trust_disks_after_outage(deployment: Deployment | Cluster) -> None:
+    """Affects the nodes that start from now on."""
     text = deployment.config_file.read_text()
     deployment.config_file.write_text(f"trust_disks_after_outage = true\n{text}")
 
@@ -56,10 +58,11 @@ def wait_for_marker(deployment: Deployment, node: Node) -> Path:
 
 
 def replace_machine(deployment: Deployment, node: Node) -> None:
-    """Kills node, and deletes its data directory and its marker."""
+    """Kills node, and deletes its data directory, its marker and its witness."""
     marker = wait_for_marker(deployment, node)
     deployment.kill_node(node)
     marker.unlink()
+    remove_witness_files(node.data_directory)
     shutil.rmtree(node.data_directory)
 
 

@@ -1,0 +1,28 @@
+"""A command that reads a large value from a slow disk can be interrupted between its pages."""
+
+import os
+
+import psycopg
+import pytest
+
+from support.disk_faults import DiskFaults
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("statement", ["UPDATE images SET image = NULL", "SELECT md5(image) FROM images"])
+def test_timeout_ends_the_read_of_a_large_value(deploy, tmp_path, statement):
+    deployment, faults = deploy(), DiskFaults(tmp_path / "faults")
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    node.query("CREATE TABLE images (image BYTEA)")
+    node.query("INSERT INTO images VALUES (%b)", os.urandom(4 << 20))
+    deployment.stop_node(node)
+    with faults.delay_reads("*/database.sqlite"):
+        deployment.start_node(node, env=faults.environment)
+        wait_until(node.is_healthy, "a1 serves")
+        with node.connect(options="-c statement_timeout=2000") as connection:
+            with pytest.raises(psycopg.Error):
+                connection.execute(statement)
+        # Waits for the end of the statement's execution, which has 1,000 pages to read.
+        deployment.run_command("set-node", "--node", "a1", "--site", "b")
+        assert node.get_metric("quorate_page_reads_total") < 500
