@@ -117,6 +117,38 @@ class CoreTest : public testing::Test {
   Incarnation incarnation_;
 };
 
+TEST_F(CoreTest, DelayedMessageOfAReplacedDiskIsNoConflict) {
+  recover();
+  const std::array names{"b1", "b2", "c1"};
+  for (const char* name : names) receive(name, 1, Ping{.is_reply = true}, /*incarnation=*/2);
+  const auto receive_conflicts = [&](uint64_t incarnation) {
+    for (const char* name : names) {
+      core_->step(make_test_id(name),
+                  {ClusterId{7}, {incarnation}, Term{5000}, RecoveryRequest{}, make_position(1, 5000)});
+    }
+  };
+  receive_conflicts(1);
+  EXPECT_EQ(core_->get_alarm(), std::nullopt);
+  receive_conflicts(2);
+  EXPECT_NE(core_->get_alarm(), std::nullopt);
+}
+
+TEST_F(CoreTest, SharedVoteForACommitOfAnotherHistoryDoesNotCount) {
+  recover();
+  receive_append(5000, 1, {make_term_start(4, 5000), make_commands(5, 6, 5000)});
+  const auto receive_votes = [&](LogPosition committed) {
+    for (const char* name : {"a2", "b1", "b2", "c1"}) {
+      const SharedVotes votes{1, {{make_test_id(name), Index{6}}}};
+      core_->step(make_test_id(name), {ClusterId{7}, {1}, Term{5000}, votes, committed});
+    }
+    output_ = core_->take_output();
+  };
+  receive_votes(make_position(6, 1));
+  EXPECT_EQ(core_->get_commit_index(), Index{1});
+  receive_votes(make_position(1, 1));
+  EXPECT_EQ(core_->get_commit_index(), Index{6});
+}
+
 TEST_F(CoreTest, RecoveryNeedsFourPeersThatHaveRestartedToo) {
   for (const char* name : {"b1", "b2", "c1"}) receive_recovery_reply(name, /*is_recovered=*/false);
   EXPECT_EQ(core_->get_role(), Role::kRecovering);

@@ -49,6 +49,7 @@ class LocalLog {
 
   // See LogCache::read_batches.
   std::optional<std::vector<Batch>> read_batches(Index first_index, Index last_index, size_t max_bytes);
+  bool is_in_tail(Index index) const { return cache_.is_in_tail(index); }
   void evict_batches() { cache_.evict_batches(flushed_index_); }
 
   const LogShape& get_shape() const { return shape_; }

@@ -21,6 +21,8 @@ class LogCache {
   // Forgets the driver's reads, and flushed batches beyond the tail's byte limit.
   void evict_batches(Index flushed_index);
 
+  // Whether at most Options::log_tail_bytes of flushed batches follow `index`.
+  bool is_in_tail(Index index) const { return !tail_.empty() && tail_.front().first_index <= index; }
   // Returns batches from `first_index`: one, then more up to `max_bytes`, but none past the one that holds
   // `last_index`. Returns no batches if the disk lacks them, and nullopt while the driver reads them.
   std::optional<std::vector<Batch>> read_batches(Index first_index, Index last_index, size_t max_bytes);

@@ -45,8 +45,6 @@ struct Progress {
   std::optional<RelayedRange> relayed;  // Until it has received them.
   TimePoint relay_bypass_end;           // Until then it is sent its own copy.
 
-  std::optional<TimePoint> site_wait_start;  // See Replicator::should_wait_for_site.
-
   // It had voted for the whole log two round trips before `caught_up_time`. The marker is the next such
   // sample.
   TimePoint caught_up_time;

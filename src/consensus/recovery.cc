@@ -99,6 +99,7 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
     recovered_peers_.insert(from);
   }
   replays_.erase(from);
+  if (!replies_.contains(from)) new_peer_time_ = context_.now;
   replies_[from] = std::move(reply);
   receipts_[from] = {incarnation, context_.now};
 }
@@ -360,9 +361,11 @@ const std::vector<Membership>& Recovery::get_memberships() const {
 
 std::optional<NodeId> Recovery::get_log_source() const {
   // Survivors that are too few to recover still converge, so that a backup of any one has all their commits.
-  const bool needs_log =
-      target_ ? is_more_recent(*target_, context_.log.get_end())
-              : !context_.durable.is_disk_suspect && context_.now - start_time_ >= kMasterSilenceTimeout;
+  // Of peers that return together, the nearest may have an abandoned history.
+  const bool may_converge = !context_.durable.is_disk_suspect &&
+                            context_.now - start_time_ >= kMasterSilenceTimeout &&
+                            context_.now - new_peer_time_ >= kDiscoveryPeriod;
+  const bool needs_log = target_ ? is_more_recent(*target_, context_.log.get_end()) : may_converge;
   // A log that ends in an abandoned term must be replaced before it can reach any target.
   const bool has_abandoned_tail = is_more_recent(context_.log.get_end(), get_most_recent_end());
   return needs_log || has_abandoned_tail ? find_most_recent_peer() : std::nullopt;

@@ -89,6 +89,7 @@ class Recovery {
   std::map<NodeId, TimePoint> connection_times_;
   TimePoint start_time_ = context_.now;
   TimePoint request_time_;
+  TimePoint new_peer_time_;  // When a peer that was not in `replies_` last replied.
   TimePoint formation_permit_end_;
   TimePoint report_time_ = context_.now + 2 * kDiskTrustDelay;
   std::optional<TimePoint> trust_start_time_;

@@ -240,24 +240,19 @@ bool Replicator::can_share_copy(const Progress& follower, const Progress& other)
 // Two followers at different indexes behind a full link would each take half of it for good. So the one
 // ahead waits for the other, and they then share one copy, unless that would hold up commits.
 bool Replicator::should_wait_for_site(const Progress& follower) const {
-  const Index commit_index = context_.log.get_commit_index();
-  return std::ranges::any_of(followers_, [&](const Progress& other) {
+  const LocalLog& log = context_.log;
+  const Index commit_index = log.get_commit_index();
+  const auto is_worth_waiting_for = [&](const Progress& other) {
     const bool is_behind = other.next_index < follower.next_index ||
                            (other.next_index == follower.next_index && !can_send(other));
-    return is_behind && (follower.next_index <= commit_index || other.next_index > commit_index) &&
+    // It may have a whole log to copy, while `follower` lacks a few batches.
+    const bool is_far_behind = log.is_in_tail(follower.next_index) && !log.is_in_tail(other.next_index);
+    return is_behind && !is_far_behind &&
+           (follower.next_index <= commit_index || other.next_index > commit_index) &&
            other.unreceived.get_byte_count() >= context_.options.max_unvoted_bytes / 2 &&
            can_share_copy(follower, other) && can_relay(other);
-  });
-}
-
-// The neighbor may have a whole log to copy, while `follower` lacks a few batches.
-bool Replicator::update_site_wait(Progress& follower) {
-  std::optional<TimePoint>& start = follower.site_wait_start;
-  if (start && context_.now - *start >= 2 * kSiteWaitTimeout) start.reset();
-  if (start && context_.now - *start >= kSiteWaitTimeout) return false;
-  if (!should_wait_for_site(follower) || completes_quorum(follower)) return false;
-  if (!start) start = context_.now;
-  return true;
+  };
+  return std::ranges::any_of(followers_, is_worth_waiting_for) && !completes_quorum(follower);
 }
 
 // Whether the followers that have been sent all commits are a quorum with `follower`, but not without it.
@@ -274,7 +269,8 @@ bool Replicator::completes_quorum(const Progress& follower) const {
 
 void Replicator::send_batches(Progress& follower) {
   LocalLog& log = context_.log;
-  while (follower.next_index <= log.get_end().index && can_send(follower) && !update_site_wait(follower)) {
+  while (follower.next_index <= log.get_end().index && can_send(follower) &&
+         !should_wait_for_site(follower)) {
     Index last_index = log.get_end().index;
     for (const Progress& other : followers_) {
       if (other.next_index <= follower.next_index || !can_share_copy(follower, other)) continue;

@@ -53,8 +53,6 @@ class Replicator {
   bool is_in_same_remote_site(const Progress& follower, const Progress& other) const;
   bool can_share_copy(const Progress& follower, const Progress& other) const;
   bool should_wait_for_site(const Progress& follower) const;
-  // Returns whether `follower` must wait now.
-  bool update_site_wait(Progress& follower);
   bool completes_quorum(const Progress& follower) const;
   void send_batches(Progress& follower);
   void send_append(Progress& follower, std::vector<Batch> batches);

@@ -48,8 +48,6 @@ constexpr Duration kMaxPiggybackDelay = 1500us;
 constexpr Duration kReceiptDelay = 10ms;  // A follower that cannot vote yet reports receipt after this.
 constexpr Duration kRelayTimeout = 25ms;  // Beyond the round trip.
 constexpr Duration kRelayBypassPeriod = 1s;
-// A follower waits this long for a neighbor that is behind, and may then try to catch up for as long.
-constexpr Duration kSiteWaitTimeout = 1s;
 constexpr Duration kMaxCaughtUpLag = 250ms;
 constexpr Duration kMaxCommitDelay = 1s;  // See Core::should_defer_commands.
 constexpr Duration kReadRequestSpacing = 1ms;

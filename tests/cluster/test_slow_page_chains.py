@@ -23,6 +23,7 @@ def test_timeout_ends_the_read_of_a_large_value(deploy, tmp_path, statement):
         with node.connect(options="-c statement_timeout=2000") as connection:
             with pytest.raises(psycopg.Error):
                 connection.execute(statement)
+        deployment.config_file.write_text(deployment.config_file.read_text().replace('"a"', '"b"'))
         # Waits for the end of the statement's execution, which has 1,000 pages to read.
-        deployment.run_command("set-node", "--node", "a1", "--site", "b")
+        deployment.run_command("set-node", "--node", "a1")
         assert node.get_metric("quorate_page_reads_total") < 500

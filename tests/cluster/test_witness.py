@@ -1,4 +1,4 @@
-"""By default, a disk is trusted after an outage only if the witness in its machine's memory agrees with it."""
+"""By default, a disk is trusted after an outage only if the witness in memory agrees with it."""
 
 import os
 import shutil

@@ -168,6 +168,7 @@ TEST_F(CatchUpTest, VoterDoesNotWaitForANeighborThatCopiesTheLog) {
     cluster_.emplace(1, kSixVoters);
     cluster_->environment.options.max_unvoted_bytes = 256 * kKiB;
     cluster_->environment.options.max_append_bytes = 32 * kKiB;
+    cluster_->environment.options.log_tail_bytes = is_needed ? 0 : 256 * kKiB;
     cluster_->environment.options.preferred_master_site = "a";
     start_and_settle(kSixVoters);
     cluster_->set_write_load(20ms, 32 * kKiB);

@@ -52,6 +52,21 @@ class ForkTest : public ClusterTest {
   DiskCopies copies_;
 };
 
+TEST_F(ForkTest, WaitingSiteJoinsTheLaterOfTwoHistoriesThatReturnTogether) {
+  prepare_cluster(1);
+  resume_nodes("a1 a2 b1 b2");
+  restore_disks(copies_, /*is_detectable=*/false);
+  resume_nodes("b1 b2 c1 c2");
+  cluster_->kill_processes(kSixVoters);
+  restore_disks(copies_, /*is_detectable=*/false);
+  cluster_->start_processes("b1 b2");
+  cluster_->run_for(2s);
+  cluster_->start_processes("a1 a2");
+  cluster_->run_for(200ms);
+  cluster_->start_processes("c1 c2");
+  expect_alarms_in_site("a");
+}
+
 // The seeds give either history the higher term. Site a is nearer to site b than site c is.
 TEST_F(ForkTest, EmptySiteJoinsTheHistoryThatHasResumedLast) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
