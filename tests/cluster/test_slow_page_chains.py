@@ -17,6 +17,8 @@ def test_timeout_ends_the_read_of_a_large_value(deploy, tmp_path, statement):
     node.query("CREATE TABLE images (image BYTEA)")
     node.query("INSERT INTO images VALUES (%b)", os.urandom(4 << 20))
     deployment.stop_node(node)
+    for path in node.data_directory.rglob("hot_pages"):  # The next start would load those pages.
+        path.unlink()
     with faults.delay_reads("*/database.sqlite"):
         deployment.start_node(node, env=faults.environment)
         wait_until(node.is_healthy, "a1 serves")
