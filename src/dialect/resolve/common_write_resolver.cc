@@ -44,6 +44,7 @@ void Resolver::resolve_common_step(std::span<CommonTable> tables, size_t index, 
   if (table.write != nullptr) {
     std::vector<OutputColumn> outputs;
     ResolvedColumns columns = resolve_write(*table.write, scope);
+    complete_column_names(table, columns, cursor_);
     for (const ResolvedColumn& column : columns) outputs.push_back({column.name});
     const ResolvedColumns names = name_columns(outputs);
     for (size_t column_index = 0; column_index < columns.size(); ++column_index)
@@ -58,6 +59,7 @@ void Resolver::resolve_common_step(std::span<CommonTable> tables, size_t index, 
                                       : ", ",
                     fmt::join(items, ", "));
     step.tracks_changed_rows = !items.empty();
+    step.is_merge_action = table.name.starts_with(kMergeActionPrefix);
     state.columns = std::move(columns);
   } else {
     if (!state.columns) resolve_common_table(state, scope);

@@ -69,7 +69,8 @@ bool may_read_settings(const TokenCursor& cursor) {
             ? to_lower(name.text).find("_advisory_") == std::string::npos
             : name.is_any({"information_schema", "current_setting", "current_database", "current_catalog",
                            "current_schemas", "current_schema", "set_config", "to_regclass", "to_regtype",
-                           "has_table_privilege", "regclass", "regtype", "format_type"}))
+                           "has_table_privilege", "has_column_privilege", "has_sequence_privilege",
+                           "regclass", "regtype", "format_type"}))
       return true;
   }
   return false;
@@ -296,6 +297,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
   } else if (first.is_any({"CREATE", "DROP", "ALTER"})) {
     statement.verb = read_definition_verb(cursor, statement);
     statement.reads_settings |= statement.verb.ends_with(" DATABASE");
+    if (statement.verb == "CREATE FUNCTION") statement.parameter_count = 0;  // Its $n are the function's own.
     if (statement.verb == "CREATE TABLE" && has_locking_clause(cursor)) statement.locking = Locking::kRows;
   } else if (first.is_any({"REINDEX", "ANALYZE", "VACUUM", "COMMENT", "GRANT", "REVOKE", "DO"})) {
     statement.verb = to_upper(first.text);
