@@ -240,14 +240,31 @@ bool Replicator::can_share_copy(const Progress& follower, const Progress& other)
 // Two followers at different indexes behind a full link would each take half of it for good. So the one
 // ahead waits for the other, and they then share one copy, unless that would hold up commits.
 bool Replicator::should_wait_for_site(const Progress& follower) const {
-  const Index commit_index = context_.log.get_commit_index();
-  return std::ranges::any_of(followers_, [&](const Progress& other) {
+  const LocalLog& log = context_.log;
+  const Index commit_index = log.get_commit_index();
+  const auto is_worth_waiting_for = [&](const Progress& other) {
     const bool is_behind = other.next_index < follower.next_index ||
                            (other.next_index == follower.next_index && !can_send(other));
-    return is_behind && (follower.next_index <= commit_index || other.next_index > commit_index) &&
+    // It may have a whole log to copy, while `follower` lacks a few batches.
+    const bool is_far_behind = log.is_in_tail(follower.next_index) && !log.is_in_tail(other.next_index);
+    return is_behind && !is_far_behind &&
+           (follower.next_index <= commit_index || other.next_index > commit_index) &&
            other.unreceived.get_byte_count() >= context_.options.max_unvoted_bytes / 2 &&
            can_share_copy(follower, other) && can_relay(other);
-  });
+  };
+  return std::ranges::any_of(followers_, is_worth_waiting_for) && !completes_quorum(follower);
+}
+
+// Whether the followers that have been sent all commits are a quorum with `follower`, but not without it.
+bool Replicator::completes_quorum(const Progress& follower) const {
+  const auto is_current = [&](NodeId id) {
+    const Progress* other = find_follower(id);
+    return id == context_.self || (other != nullptr && other->is_active(context_.now) &&
+                                   other->next_index > context_.log.get_commit_index());
+  };
+  const Quorum& quorum = context_.get_quorum();
+  return !quorum.is_reached(is_current) &&
+         quorum.is_reached([&](NodeId id) { return id == follower.id || is_current(id); });
 }
 
 void Replicator::send_batches(Progress& follower) {
