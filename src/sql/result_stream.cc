@@ -18,8 +18,8 @@ void StreamDigest::add_batch(std::span<const Value> values, bool is_last) {
 
 void StreamDigest::add_error(const Error& error) {
   // A stream refuses writes, which its repetition allows, and the classes 5x are limits and interrupts.
-  if (error.sqlstate == sqlstate::kReadOnlySqlTransaction || error.sqlstate == sqlstate::kFeatureNotSupported ||
-      error.sqlstate.starts_with('5'))
+  if (error.sqlstate == sqlstate::kReadOnlySqlTransaction ||
+      error.sqlstate == sqlstate::kFeatureNotSupported || error.sqlstate.starts_with('5'))
     return;
   hasher_.add_values(error.sqlstate);
   ++batch_count_;

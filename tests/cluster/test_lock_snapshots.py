@@ -49,7 +49,8 @@ def wait_for_waiters(connection, count):
 @pytest.mark.parametrize("hold", ["", "WITH HOLD"])
 def test_cursor_and_later_lock_do_not_commit_two_states(connection, other, receipts, hold):
     connection.execute(f"BEGIN; DECLARE c CURSOR {hold} FOR SELECT * FROM receipts ORDER BY id")
-    other.execute("UPDATE accounts SET balance = 99 WHERE id = 1; UPDATE receipts SET quantity = 1 WHERE id = 20000")
+    other.execute("UPDATE accounts SET balance = 99 WHERE id = 1;"
+                  "UPDATE receipts SET quantity = 1 WHERE id = 20000")
     with expect_sqlstate("40001"):
         connection.execute("SELECT * FROM accounts WHERE id = 1 FOR SHARE")
         connection.execute("COMMIT" if hold else "FETCH ALL FROM c")
@@ -85,7 +86,8 @@ def test_commit_repeats_the_clock_of_a_stream(connection, receipts):
 
 
 def test_read_only_block_verifies_a_read_beside_its_lock(connection, other, key):
-    connection.execute("CREATE FUNCTION get_balance() RETURNS INTEGER RETURN (SELECT sum(balance) FROM accounts)")
+    connection.execute("CREATE FUNCTION get_balance() RETURNS INTEGER "
+                       "RETURN (SELECT sum(balance) FROM accounts)")
     connection.execute("BEGIN READ ONLY")
     connection.execute(f"SELECT pg_advisory_xact_lock({key}), get_balance()")
     other.execute(f"SELECT pg_advisory_xact_lock({key + 1}); UPDATE tasks SET account_id = 1")
@@ -115,7 +117,8 @@ def test_statements_before_a_wait_run_again_and_keep_the_lock(cluster, connectio
 
 
 def test_each_table_has_its_own_wait_policy(connection, other):
-    query = "SELECT t.id FROM tasks t JOIN accounts a ON a.id = account_id ORDER BY 1 FOR UPDATE OF t SKIP LOCKED"
+    query = ("SELECT t.id FROM tasks t JOIN accounts a ON a.id = account_id ORDER BY 1 "
+             "FOR UPDATE OF t SKIP LOCKED")
     connection.execute("SET lock_timeout = 50")
     with other.transaction():
         other.execute("SELECT * FROM accounts WHERE id = 1 FOR UPDATE")
@@ -127,7 +130,8 @@ def test_each_table_has_its_own_wait_policy(connection, other):
 
 
 def test_locking_query_may_call_a_function_that_writes(connection):
-    connection.execute("CREATE SEQUENCE numbers; CREATE FUNCTION draw() RETURNS BIGINT RETURN nextval('numbers')")
+    connection.execute("CREATE SEQUENCE numbers")
+    connection.execute("CREATE FUNCTION draw() RETURNS BIGINT RETURN nextval('numbers')")
     assert fetch_column(connection, "SELECT draw() > 0 FROM accounts WHERE id = 1 FOR UPDATE") == [True]
 
 
@@ -147,4 +151,5 @@ def test_implicit_lock_does_not_depend_on_a_schema_or_a_literal(connection, othe
     connection.execute("CREATE TABLE tags (id SERIAL PRIMARY KEY, name TEXT UNIQUE)")
     for text in ["BEGIN", *statements]:
         connection.execute(text)
-    assert fetch_column(other, f"SELECT count(*) FROM pg_locks WHERE pid = {connection.info.backend_pid}") == [1]
+    query = f"SELECT count(*) FROM pg_locks WHERE pid = {connection.info.backend_pid}"
+    assert fetch_column(other, query) == [1]

@@ -1,4 +1,4 @@
-"""A script has the same replies and effects whether its statements are sent singly, pipelined or as queries."""
+"""A script has the same replies and effects whether it is sent singly, pipelined or as queries."""
 
 import random
 
@@ -31,7 +31,8 @@ def generate_command(generator, key, numbers):
     choices += [BLOCK_STATEMENTS] * 2 * is_block
     body = [generator.choice(generator.choice(choices)) for _ in range(generator.randint(1, 4))]
     if generator.random() < 0.5:
-        failure = generator.choice(FAILING_STATEMENTS + [FAILING_STATEMENTS[0]] * 2 + [FAILING_COMMIT] * 2 * is_block)
+        failure = generator.choice(
+            FAILING_STATEMENTS + [FAILING_STATEMENTS[0]] * 2 + [FAILING_COMMIT] * 2 * is_block)
         body.insert(generator.randrange(len(body)), failure)
     body = [text.format(key=key, number=next(numbers)) for text in body]
     if is_block:
@@ -67,7 +68,8 @@ RUNNERS = {
     "singly": lambda client, script: [run_singly(client, command) for command in script],
     "pipelined": lambda client, script: run_pipelined(
         client, [b"".join(map(make_execution, command)) + SYNC for command in script]),
-    "queries": lambda client, script: run_pipelined(client, [make_query("; ".join(command)) for command in script])}
+    "queries": lambda client, script: run_pipelined(
+        client, [make_query("; ".join(command)) for command in script])}
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -87,7 +89,8 @@ def test_script_has_the_same_effects_in_each_form(connection, unique_name, seed)
             outcomes = {}
             for form, run_script in RUNNERS.items():
                 for text in ["ROLLBACK", *SETUP]:
-                    assert not has_error(client.run_simple_query([text.format(schema=unique_name, key=key)])), text
+                    replies = client.run_simple_query([text.format(schema=unique_name, key=key)])
+                    assert not has_error(replies), text
                 outcomes[form] = run_script(client, script)
             differences += [
                 next(f"{form}: {command} gives {actual}, not {expected}, in {script[:3]}"

@@ -158,10 +158,9 @@ void Resolver::apply_row_locks(const Query& query, const QueryResult& result) {
   const bool has_inner_limit = query.has_limit_clause && !result.skips_locked_rows();
   const uint32_t order_end =
       block.ordering_terms.empty() ? block.range.end : block.ordering_terms.back().range.end;
-  rewriter_.wrap_range(
-      {block.range.begin, has_inner_limit ? query.range.end : order_end},
-      fmt::format("SELECT {} FROM (", fmt::join(items, ", ")),
-      fmt::format("{}) WHERE {} ", has_inner_limit ? "" : " LIMIT -1 OFFSET 0", condition));
+  rewriter_.wrap_range({block.range.begin, has_inner_limit ? query.range.end : order_end},
+                       fmt::format("SELECT {} FROM (", fmt::join(items, ", ")),
+                       fmt::format("{}) WHERE {} ", has_inner_limit ? "" : " LIMIT -1 OFFSET 0", condition));
 }
 
 }  // namespace quorate::sql

@@ -314,8 +314,9 @@ std::shared_ptr<const node::LockFence> SessionLocks::make_commit_fence() {
   const auto outlasts_transaction = [](const sql::LockHold& hold) {
     return hold.session_count != 0 || hold.pin_count != 0;
   };
-  fence.is_required = std::ranges::any_of(
-      *held_, [&](const auto& entry) { return entry.second.is_explicit || outlasts_transaction(entry.second); });
+  fence.is_required = std::ranges::any_of(*held_, [&](const auto& entry) {
+    return entry.second.is_explicit || outlasts_transaction(entry.second);
+  });
   std::ranges::copy_if(transaction_locks_, std::back_inserter(fence.released_locks),
                        [&](const Lock& lock) { return !outlasts_transaction(held_->at(lock)); });
   return std::make_shared<const node::LockFence>(std::move(fence));

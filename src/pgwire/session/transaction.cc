@@ -204,8 +204,8 @@ Task<> Transaction::look_up_request_id(bool is_linearizable) {
 void Transaction::record_error(const Error& error) {
   has_retry_error_ = is_retry_error(error);
   // After a failed commit, or in a block that had already failed, skip_commit has nothing to decide.
-  was_block_interactive_ = state_.has_sent_results || has_failed_before_commit_ ||
-                           state_.status == TransactionStatus::kFailed;
+  was_block_interactive_ =
+      state_.has_sent_results || has_failed_before_commit_ || state_.status == TransactionStatus::kFailed;
   has_failed_before_commit_ = false;
   if (state_.status == TransactionStatus::kIdle || state_.is_commit_requested) return roll_back();
   if (state_.savepoints.empty()) roll_back();  // Nothing can resume it, so its snapshot is released now.
@@ -745,7 +745,8 @@ Task<> Transaction::handle_sync() {
   const bool can_pipeline = !state_.has_ddl && state_.loads.empty() && !state_.is_cancelled &&
                             !context_.settings.has_session_changes() && !has_request_id_after_setval() &&
                             !context_.locks.has_locks() && !has_deferred_locks() &&
-                            !context_.portals.has_new_held_cursor() && (context_.is_pipelining || list_rewritten_rows().empty());
+                            !context_.portals.has_new_held_cursor() &&
+                            (context_.is_pipelining || list_rewritten_rows().empty());
   if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || is_interactive()))) {
     check_request_id_is_used();
     return commit_and_wait();

@@ -125,8 +125,8 @@ class Transaction {
     // A query has run without an expectation, so the transaction cannot move to a newer snapshot.
     bool has_unrecorded_read = false;
     bool has_deferred_unrecorded_read = false;
-    bool has_sent_results = false;  // The client has waited for some before it sent the rest.
-    bool has_commit_slot = false;   // The open reply needs an outcome for COMMIT.
+    bool has_sent_results = false;       // The client has waited for some before it sent the rest.
+    bool has_commit_slot = false;        // The open reply needs an outcome for COMMIT.
     bool is_lock_fence_applied = false;  // See SessionLocks::end_transaction.
     Index snapshot_index;
     // Neither covers savepoint statements.
@@ -137,7 +137,7 @@ class Transaction {
     LocalTransactionPointer local;
     std::vector<sql::Statement> executed;
     std::vector<sql::Statement> recorded_reads;  // In place of `executed`, while it is read-only.
-    Duration execution_time{};  // Of `executed`.
+    Duration execution_time{};                   // Of `executed`.
     std::vector<sql::Statement> deferred;
     std::vector<LockingStatement> deferred_locking;
     std::vector<sql::Lock> updated_rows;  // Whose new values depend on the old, and have not been read back.

@@ -295,8 +295,8 @@ bool Transaction::has_deferred_locks() const {
   return std::ranges::any_of(state_.deferred_locking, &LockingStatement::is_explicit);
 }
 
-// The client has none of the run's results yet. So if a lock needs a snapshot on which an earlier statement of
-// the run gives another result, the run starts again there, and keeps that lock.
+// The client has none of the run's results yet. So if a lock needs a snapshot on which an earlier statement
+// of the run gives another result, the run starts again there, and keeps that lock.
 Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotRequest request) {
   SessionLocks& locks = context_.locks;
   const absl::Cleanup unpin = [&] { locks.unpin_statement_locks(); };
@@ -515,8 +515,8 @@ Task<> Transaction::restore_local_transaction(node::SnapshotRequest request, Loc
   const bool can_verify_at_commit = !state_.is_read_only && !context_.portals.has_new_held_cursor() &&
                                     context_.account.user.role != sql::Role::kReadOnly;
   try {
-    if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() || state_.sequence_update_count != 0 ||
-        (has_stream && !can_verify_at_commit)) {
+    if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() ||
+        state_.sequence_update_count != 0 || (has_stream && !can_verify_at_commit)) {
       throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
                                .message = "could not serialize access: the lock needs a newer snapshot",
                                .hint = "Retry the transaction, and take its locks first."});
@@ -540,8 +540,7 @@ Task<> Transaction::restore_local_transaction(node::SnapshotRequest request, Loc
 // Undoes the attempt that gave `previous`, and runs it again on a snapshot that satisfies `request`.
 Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const LockingStatement& locking,
                                                    node::SnapshotRequest request,
-                                                   const LocalRunResult& previous,
-                                                   LocalRunResult& earlier) {
+                                                   const LocalRunResult& previous, LocalRunResult& earlier) {
   const bool has_left_no_trace =
       locking.is_read && !previous.command.error && !previous.has_run_attempted_write;
   if (!state_.local || !has_left_no_trace || request.get_min_index() > state_.snapshot_index)
@@ -573,7 +572,8 @@ Task<LocalRunResult> Transaction::acquire_locks_for_command() {
   if (result.command.error && ends_lock_run(*result.command.error)) {
     if (is_conflict(result.command.error)) co_return result;
     state_.deferred.clear();
-    if (result.command.error->sqlstate != sqlstate::kRequestIdReused) co_await commit_sequence_updates(result);
+    if (result.command.error->sqlstate != sqlstate::kRequestIdReused)
+      co_await commit_sequence_updates(result);
     co_await resolve_local_run(std::move(result));  // Throws the error.
     co_return LocalRunResult();
   }
@@ -604,8 +604,8 @@ Task<node::WriteOutcome> Transaction::write_locking_command() {
     std::optional<Error>& conflict = lock_run.command.error;
     node::WriteOutcome written;
     if (!conflict) written = co_await write_command();
-    const bool must_repeat =
-        is_whole && attempt_count < kMaxCommandAttemptCount && (conflict || is_conflict(written.result.error));
+    const bool must_repeat = is_whole && attempt_count < kMaxCommandAttemptCount &&
+                             (conflict || is_conflict(written.result.error));
     const size_t finished_count =
         must_repeat ? 0 : std::max(written.result.statements.size(), executed_count) - executed_count;
     if (finished_count < lock_run.earlier_change_counts.size())
