@@ -105,6 +105,18 @@ class GroupingSetLowering {
     return text;
   }
 
+  // Equal for all spellings of an expression, and for some others.
+  std::string get_form(const Expression& expression) const {
+    const Expression& inner = skip_parentheses(expression);
+    if (inner.kind == ExpressionKind::kSearchedCase || inner.kind == ExpressionKind::kSimpleCase)
+      return "case";
+    if (inner.kind == ExpressionKind::kCast) return "cast";
+    const std::string name = to_lower(unquote_token(cursor_.get_token(inner.token_index)));
+    if (inner.kind != ExpressionKind::kFunction) return "";
+    if (inner.operands.size() == 1 && parse_written_type(name).type != Type::kUnknown) return "cast";
+    return name == "btrim" ? "trim" : name.substr(name.starts_with(kLoweredCallPrefix) ? 1 : 0);
+  }
+
   // `expression` equals no key and contains none but columns. If it is another spelling of a key, computing
   // it from those columns would be wrong in a set that has the key without them.
   void check_other_spelling(Expression& expression) const {
@@ -117,8 +129,8 @@ class GroupingSetLowering {
                  return !members.contains(find_key(column));
                });
       };
-      if (key->get_type() == expression.get_type() && list_columns(*key) == columns &&
-          std::ranges::any_of(sets_, lacks_column))
+      if (key->get_type() == expression.get_type() && get_form(*key) == get_form(expression) &&
+          list_columns(*key) == columns && std::ranges::any_of(sets_, lacks_column))
         cursor_.throw_unsupported(expression.range.begin,
                                   "an expression that resembles a key of a grouping set",
                                   "Spell it like the key, or compute it in a subquery.");
@@ -146,8 +158,29 @@ class GroupingSetLowering {
     return std::ranges::count(scope_.outputs, expression, &OutputColumn::expression) != 0;
   }
 
-  std::string format_key(size_t identity, uint32_t token_index) const {
+  // Whether each set has the whole primary key of `source`.
+  bool has_grouped_primary_key(const Source& source) const {
+    return std::ranges::any_of(source.columns, &ResolvedColumn::is_key) &&
+           std::ranges::all_of(source.columns, [&](const ResolvedColumn& column) {
+             return !column.is_key || std::ranges::all_of(sets_, [&](const std::set<size_t>& members) {
+               return members.contains(find_key(column.get_identity()));
+             });
+           });
+  }
+
+  // Returns the reference to a further column of the union, which each branch computes by `text`.
+  std::string add_aggregate(std::string text) {
+    aggregates_.push_back(std::move(text));
+    return format_column(keys_.size() + aggregates_.size());
+  }
+
+  std::string format_key(size_t identity, uint32_t token_index) {
     const size_t index = find_key(identity);
+    for (const ColumnUse& use : scope_.progress.grouped_uses) {
+      if (index == keys_.size() && use.column->get_identity() == identity &&
+          has_grouped_primary_key(*use.source))
+        return add_aggregate(quote_identifier(use.source->name) + "." + quote_identifier(use.column->name));
+    }
     if (index == keys_.size())
       cursor_.throw_error(token_index, sqlstate::kGroupingError,
                           "column must appear in the GROUP BY clause or be used in an aggregate function");
@@ -174,8 +207,7 @@ class GroupingSetLowering {
   void substitute_columns(Expression& expression) {
     const bool is_call = expression.kind == ExpressionKind::kFunction;
     if (is_call && std::ranges::count(scope_.progress.aggregate_token_indexes, expression.token_index) != 0) {
-      edits_.push_back({expression.range, format_column(1 + keys_.size() + aggregates_.size())});
-      aggregates_.push_back(cursor_.get_text(expression.range));
+      edits_.push_back({expression.range, add_aggregate(std::string(cursor_.get_text(expression.range)))});
     } else if (is_call && cursor_.get_token(expression.token_index).is("GROUPING")) {
       edits_.push_back({expression.range, format_grouping_call(expression)});
     } else if (const size_t index = find_key(expression);
@@ -185,7 +217,7 @@ class GroupingSetLowering {
       if (skip_parentheses(expression).kind != ExpressionKind::kColumn) ++computed_key_count_;
     } else {
       const size_t earlier_count = computed_key_count_;
-      for (Expression* child : list_children(expression)) substitute_columns(*child);
+      for (Expression* child : list_children_and_arguments(expression)) substitute_columns(*child);
       if (computed_key_count_ == earlier_count) check_other_spelling(expression);
     }
   }
@@ -239,7 +271,7 @@ class GroupingSetLowering {
   size_t computed_key_count_ = 0;                 // The substituted keys that are not columns.
   std::vector<Expression*> keys_;
   std::vector<std::set<size_t>> sets_;  // Each holds indexes of `keys_`.
-  std::vector<std::string_view> aggregates_;
+  std::vector<std::string> aggregates_;
   std::vector<SourceEdit> edits_;
 };
 

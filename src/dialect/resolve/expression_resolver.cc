@@ -225,7 +225,8 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   // for one that is added later.
   const Clause clause = scope.progress.clause;
   const bool may_be_captured = qualifies_all_names() || has_renamed_columns_ || match.scope != &scope ||
-                               clause == Clause::kJoinCondition || clause == Clause::kOrderBy;
+                               clause == Clause::kJoinCondition || clause == Clause::kOrderBy ||
+                               (clause == Clause::kOther && scope.block != nullptr);
   if ((qualifier.empty() ? may_be_captured : !match.source->sql_name.empty()) ||
       !match.column->substitute.empty() || match.column->has_other_sql_name() || match.source->is_joined ||
       match.source->has_arguments) {

@@ -7,6 +7,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "dialect/syntax/lowered_aliases.h"
 
 namespace quorate::sql {
 namespace {
@@ -56,7 +57,7 @@ class GroupingCheck {
                             ungrouped_uses_.lower_bound(expression.range.end));
       return;
     }
-    for (Expression* child : list_children(expression)) accept_grouped_parts(*child);
+    for (Expression* child : list_children_and_arguments(expression)) accept_grouped_parts(*child);
   }
 
   void refuse_remaining_uses() const {
@@ -100,6 +101,18 @@ std::vector<Expression*> list_children(Expression& expression) {
   for (Expression& clause : expression.clauses) children.push_back(&clause);
   for (OrderingTerm& term : expression.ordering_terms) children.push_back(&term.expression);
   std::ranges::sort(children, {}, [](const Expression* child) { return child->range.begin; });
+  return children;
+}
+
+std::vector<Expression*> list_children_and_arguments(Expression& expression) {
+  std::vector<Expression*> children = list_children(expression);
+  if (expression.query == nullptr) return children;
+  for (TableReference& table : expression.query->blocks.front().tables) {
+    if (table.query == nullptr || !table.alias.starts_with(kArgumentsAliasPrefix)) continue;
+    for (ResultItem& item : table.query->blocks.front().items) {
+      if (item.expression) children.push_back(&*item.expression);
+    }
+  }
   return children;
 }
 

@@ -8,6 +8,8 @@ namespace quorate::sql {
 std::vector<Expression*> list_window_terms(Window& window);
 // In the order of the text, and without the expressions of a subquery.
 std::vector<Expression*> list_children(Expression& expression);
+// Those, and the arguments if `expression` is the subquery of an inlined function.
+std::vector<Expression*> list_children_and_arguments(Expression& expression);
 
 // A hash that is equal for resolved expressions of one query block that differ only in spelling.
 size_t get_identity(Expression& expression, const TokenCursor& cursor);

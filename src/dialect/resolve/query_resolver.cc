@@ -251,7 +251,9 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
       std::ranges::copy(std::views::iota(size_t{0}, keys.size()),
                         std::back_inserter(block.grouping_sets.emplace_back()));
   }
-  if (!block.grouping_sets.empty() && !block.items.empty()) {
+  if (!block.grouping_sets.empty()) {
+    if (const uint32_t index = block.source_range.begin; block.items.empty())
+      restart_translation(cursor_, {{{index, index}, "1"}});
     // Each set reads the tables again.
     if (call_counts_.volatile_count != outer_volatile_count && block.grouping_sets.size() > 1)
       cursor_.throw_unsupported(block.range.begin, "a volatile function in a query with grouping sets",

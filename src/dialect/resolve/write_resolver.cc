@@ -251,6 +251,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
     const size_t earlier_volatile_count = call_counts_.volatile_count;
     resolve_joined_tables(write, scope);
     const bool is_source_volatile = call_counts_.volatile_count != earlier_volatile_count;
+    for (const MergeClause& clause : write.merge_clauses) expand_row_stars(clause.values, scope);
     // A view has no key by which to find the joined rows.
     if (!table.view_sql.empty() && !is_stored_) {
       if (write.is_delete) {

@@ -22,6 +22,16 @@ WITH changed AS (INSERT INTO expenses (id, user_id, spent_at) VALUES (20, 0, '20
 WITH changed AS (DELETE FROM expenses WHERE id < 3) SELECT id FROM expenses ORDER BY user_id, spent_at LIMIT 3;
 SELECT jsonb_agg(item.*), count(item.*) FROM jsonb_array_elements('[1, {"a": 2}]') item;
 SELECT count(item.*), json_agg(item) FROM unnest(ARRAY[1, NULL]) item (number);
+MERGE INTO rates r USING (SELECT 'GBP' AS c, 2 AS n) s ON r.currency = s.c WHEN NOT MATCHED THEN INSERT VALUES (s.*);
+CREATE VIEW v AS SELECT id, i FROM t WHERE id IN (SELECT id FROM users); WITH users AS (SELECT 1 AS id) DELETE FROM v RETURNING id;
+CREATE VIEW v AS SELECT id, i FROM t; WITH t AS (SELECT 2 AS id, 0::bigint AS i) UPDATE v SET i = 5 FROM t q WHERE v.id > q.id RETURNING v.id;
+WITH t AS (SELECT 2 AS id) UPDATE t SET i = (SELECT max(id) FROM t) FROM t q WHERE t.id > q.id RETURNING t.id, i;
+WITH t AS (SELECT 2 AS id) DELETE FROM t WHERE id IN (SELECT id FROM t) RETURNING id, (SELECT count(*) FROM t);
+WITH w AS (SELECT 2 AS id) INSERT INTO w (id) SELECT id FROM w ON CONFLICT (id) DO UPDATE SET i = (SELECT id FROM w) RETURNING id, (SELECT count(*) FROM w);
+CREATE PROCEDURE p(id int, s text) LANGUAGE sql AS $$MERGE INTO t USING (SELECT 9 AS k) q ON t.id = k WHEN NOT MATCHED THEN INSERT (id, s) VALUES (id, s)$$; CALL p(8, 'x'); SELECT id, s FROM t;
+CREATE PROCEDURE p(k int) LANGUAGE sql AS $$MERGE INTO t USING (SELECT 1 AS k) q ON t.id = q.k WHEN NOT MATCHED BY SOURCE THEN UPDATE SET i = k$$; CALL p(8); SELECT id, i FROM t;
+CREATE PROCEDURE q(k int) LANGUAGE sql AS $$INSERT INTO w (id, i) SELECT DISTINCT ON (k) id, k FROM t ORDER BY k, id DESC$$; CALL q(3); SELECT id, i FROM w;
+CREATE FUNCTION f(m int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM t WHERE id > m'; CREATE PROCEDURE p(m int) LANGUAGE sql AS $$INSERT INTO w (id, i) SELECT f(m + 1), m FROM t LIMIT 1$$; CALL p(1); SELECT id, i FROM w;
 
 -- expect: error
 CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE); INSERT INTO ranks VALUES (1, 1), (2, 2); MERGE INTO ranks USING t ON t.id = ranks.id WHEN MATCHED AND t.id = 1 THEN UPDATE SET rank = 2 WHEN MATCHED AND t.id = 9 THEN UPDATE SET rank = 1;

@@ -34,6 +34,31 @@ WITH totals (k) AS (DELETE FROM rates RETURNING *) SELECT k, rate FROM totals OR
 CREATE FUNCTION next_id() RETURNS int LANGUAGE sql AS 'SELECT max(id) + 1 FROM t'; INSERT INTO t (id) SELECT next_id(); SELECT id FROM t ORDER BY 1;
 CREATE FUNCTION codes() RETURNS TABLE (code text) LANGUAGE sql AS 'SELECT currency FROM rates'; SELECT jsonb_agg(c ORDER BY c), jsonb_agg(c.* ORDER BY code) FROM codes() c;
 CREATE FUNCTION thirds() RETURNS SETOF rates LANGUAGE sql AS 'SELECT currency, rate / 3 FROM rates'; SELECT sum(rate) FROM thirds();
+SELECT id, (SELECT count(*) FROM users u JOIN (SELECT * FROM expenses ORDER BY id LIMIT t.id) e ON e.user_id = u.id) FROM t;
+SELECT id, (SELECT id FROM expenses ORDER BY id LIMIT 1 OFFSET t.id), ARRAY(SELECT id FROM users ORDER BY id LIMIT t.id) FROM t;
+SELECT user_id, (SELECT sum(id) FROM (SELECT id FROM t ORDER BY id LIMIT e.user_id) q) FROM expenses e GROUP BY user_id;
+SELECT id, row_number() OVER (ORDER BY id), (SELECT sum(id) FROM (SELECT id FROM t ORDER BY id LIMIT e.id) q) FROM expenses e;
+SELECT id FROM t WHERE EXISTS (SELECT FROM users LIMIT t.id - 1);
+SELECT id FROM t WHERE EXISTS (SELECT FROM users u WHERE u.id = t.id LIMIT t.id - 1);
+UPDATE t SET i = (SELECT sum(id) FROM (SELECT id FROM expenses ORDER BY id LIMIT t.id) q) RETURNING id, i, (SELECT count(*) FROM (SELECT 1 FROM users LIMIT t.id) q);
+SELECT u.id, x.id FROM users u, LATERAL (SELECT id FROM expenses e WHERE e.user_id = u.id ORDER BY id LIMIT u.id) x;
+SELECT u.id, u.name, r.status, count(*) FROM users u JOIN reports r ON r.user_id = u.id GROUP BY u.id, ROLLUP (r.status);
+SELECT u.id, u.name, generate_series(1, count(*)) FROM users u JOIN reports r ON r.user_id = u.id GROUP BY u.id;
+SELECT u.id, u.name FROM users u GROUP BY (u.id, u.email);
+SELECT extract(year FROM day), extract(month FROM day), count(*) FROM expenses GROUP BY ROLLUP (extract(year FROM day), extract(month FROM day));
+SELECT date_trunc('month', day), day::text, count(*) FROM expenses GROUP BY ROLLUP (date_trunc('month', day), day);
+SELECT CASE WHEN grouping(merchant) = 1 THEN 'all' ELSE merchant END, coalesce(merchant, 'all'), left(merchant, 1), count(*) FROM expenses GROUP BY ROLLUP (left(merchant, 1), merchant);
+SELECT * FROM users, unnest(ARRAY[name]) x, (SELECT 'a' AS name) b;
+SELECT EXISTS (SELECT FROM t GROUP BY ROLLUP (i));
+SELECT x FROM (SELECT 1 AS x) a WHERE x IN ((SELECT id FROM t ORDER BY id LIMIT 2) OFFSET 0);
+INSERT INTO w (id, n) (SELECT id, NULL FROM t ORDER BY id LIMIT 2) OFFSET 1 RETURNING id;
+(VALUES (1), (2), (3) LIMIT 2) ORDER BY 1 DESC;
+(SELECT NULL FROM t LIMIT 1) UNION (SELECT 'a' FROM t LIMIT 1) UNION (SELECT 'b' AS z FROM t GROUP BY z ORDER BY z LIMIT 1);
+(SELECT id, NULL FROM t UNION ALL SELECT id, n FROM t) UNION ALL (SELECT id, NULL FROM t GROUP BY ROLLUP (id));
+SELECT id, n FROM t UNION ALL SELECT id, NULL FROM t GROUP BY ROLLUP (id);
+SELECT id, n FROM t UNION ALL (SELECT id, NULL FROM t ORDER BY id FETCH FIRST 1 ROW WITH TIES);
+SELECT c FROM t EXCEPT ALL SELECT 'ab'; SELECT 'a'::char(3) EXCEPT ALL SELECT 'a'; VALUES (1, NULL) EXCEPT ALL VALUES (2, NULL);
+SELECT u.*, (SELECT u.name), count(*) FROM users u JOIN reports r ON r.user_id = u.id GROUP BY u.id, ROLLUP (r.status) HAVING u.budget > 0 ORDER BY u.email, 9;
 
 -- expect: answer or refusal
 SELECT date(submitted_at), submitted_at, count(*) FROM reports GROUP BY ROLLUP (submitted_at::date, submitted_at);

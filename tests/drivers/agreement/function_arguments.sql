@@ -1,0 +1,23 @@
+-- expect: answer
+CREATE FUNCTION f(m int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(m) FROM t'; CREATE VIEW v AS SELECT id, f(id::int) FROM users; SELECT * FROM v ORDER BY 1; ALTER TABLE users RENAME COLUMN name TO nm; SELECT * FROM v ORDER BY 1;
+CREATE FUNCTION f(m int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(m) FROM t'; SELECT user_id, f(count(id)::int), sum(f(id)) FROM expenses GROUP BY user_id;
+CREATE FUNCTION f(m int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(m) FROM t'; CREATE FUNCTION g(m int) RETURNS numeric STABLE LANGUAGE sql AS 'SELECT sum(f(m + 1)) + f(m) FROM users'; SELECT id, g(id), f(f(id)::int) FROM t;
+CREATE FUNCTION f(m int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(m)'; SELECT id, f(id) FROM t;
+CREATE FUNCTION f(m int) RETURNS SETOF bigint STABLE LANGUAGE sql AS 'SELECT sum(m) OVER (ORDER BY id) FROM t'; SELECT id, f(id) FROM t;
+CREATE FUNCTION f(m int) RETURNS SETOF bigint STABLE LANGUAGE sql AS 'SELECT sum(m) FROM expenses GROUP BY ROLLUP (user_id)'; SELECT id, x FROM t, f(id) x;
+CREATE FUNCTION f(m int) RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM t UNION SELECT m ORDER BY 1 DESC LIMIT m'; SELECT id, x FROM t LEFT JOIN f(id + 1) x ON true; SELECT f(unnest(ARRAY[1, 2])); SELECT * FROM f(NULL);
+CREATE FUNCTION f(m int) RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM expenses ORDER BY user_id, spent_at LIMIT m OFFSET m'; SELECT id, x FROM t, f(id) x;
+CREATE FUNCTION f(m int) RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM expenses ORDER BY id LIMIT m FOR UPDATE SKIP LOCKED'; SELECT * FROM f(2) ORDER BY 1 DESC;
+CREATE FUNCTION f(m int) RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM expenses ORDER BY user_id FETCH FIRST m ROWS WITH TIES'; SELECT id, x FROM t, f(id) x;
+CREATE FUNCTION f(m int) RETURNS SETOF int STABLE LANGUAGE sql AS 'WITH c AS MATERIALIZED (SELECT id FROM expenses ORDER BY id LIMIT m) SELECT a.id FROM c a JOIN c b USING (id)'; SELECT id, x FROM t, f(id) x;
+CREATE FUNCTION f(m int) RETURNS SETOF int STABLE LANGUAGE sql AS 'WITH RECURSIVE c (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM c WHERE k < 10) SELECT k FROM c LIMIT m'; SELECT id, x FROM t, f(id) x;
+CREATE FUNCTION f(m int) RETURNS int IMMUTABLE LANGUAGE sql RETURN m + 1; SELECT f(generate_series(1, 2)), count(*) FROM t; SELECT f(f(unnest(ARRAY[id, 2]))) + 1 AS k FROM t ORDER BY k;
+CREATE FUNCTION f(m int) RETURNS text STABLE LANGUAGE sql AS 'SELECT s FROM t WHERE id = m'; SELECT upper(f(unnest(ARRAY[1, 2]))) || 'x'; SELECT f(id + 1), count(*) FROM t GROUP BY f(id + 1); SELECT DISTINCT ON (id) id, f(unnest(ARRAY[1, 2])) FROM t ORDER BY id;
+CREATE FUNCTION f(m int) RETURNS text STABLE LANGUAGE sql AS 'SELECT s FROM t WHERE id = m'; SELECT f(id + 1), count(*) FROM t GROUP BY id + 1;
+CREATE TYPE mood AS ENUM ('b', 'a'); CREATE FUNCTION f(m text) RETURNS mood STABLE LANGUAGE sql AS 'SELECT m::mood FROM t LIMIT 1'; SELECT f(unnest(ARRAY['a', 'b'])) > 'b';
+CREATE FUNCTION f(m int) RETURNS int[] STABLE LANGUAGE sql AS 'SELECT array_agg(m) FROM t'; SELECT unnest(f(unnest(ARRAY[1, 2])));
+CREATE FUNCTION f(s text, m int) RETURNS text IMMUTABLE LANGUAGE sql RETURN substring(s FROM m FOR m) || trim(BOTH s FROM s) || position(s IN s) || (m BETWEEN SYMMETRIC m AND 2) || overlay(s PLACING s FROM m) || (ARRAY[s])[m] || (s LIKE s ESCAPE '!') || (m = ANY (ARRAY[m])) || (s SIMILAR TO s) || (s IS JSON); SELECT f('abc', 1);
+CREATE FUNCTION f(value int, key text, "user" text) RETURNS text IMMUTABLE LANGUAGE sql RETURN key || value || "user" || f.value; SELECT f(id, s, s) FROM t;
+CREATE FUNCTION f(m int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 5; SELECT f(count(*)::int) FROM t; SELECT f(max(id)) FROM t WHERE false;
+CREATE FUNCTION f(d date) RETURNS date IMMUTABLE LANGUAGE sql RETURN make_date(year => extract(year FROM d)::int, month => 1, day => 1); SELECT f(d) FROM t;
+CREATE FUNCTION f(m int) RETURNS text STABLE LANGUAGE sql AS 'SELECT s FROM t WHERE id = m'; SELECT f(id + 1), id, f(count(id)::int) FROM t GROUP BY ROLLUP (id + 1, id); SELECT f(t.id), id, count(*) FROM t GROUP BY ROLLUP (f(id), id);
