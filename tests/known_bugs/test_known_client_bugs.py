@@ -1,6 +1,4 @@
-"""Known issues of COPY, functions, EXECUTE and the catalog. Each test states the right behavior."""
-
-import re
+"""Known issues of COPY, functions and EXECUTE. Each test states the right behavior."""
 
 import pytest
 
@@ -32,19 +30,3 @@ def test_execute_takes_a_request_id_as_an_argument(connection, table):
     for _ in range(2):
         connection.execute(f"EXECUTE {table} (1, '{table}')")
     assert connection.execute(f"TABLE {table}").fetchall() == [(1, "a")]
-
-
-def test_input_functions_of_types_are_in_pg_proc(connection):
-    """ruby-pg builds its type maps from this join. Without its rows, false is decoded as the string "f"."""
-    rows = connection.execute("""SELECT t.typname FROM pg_type AS t JOIN pg_proc AS p ON p.oid = t.typinput
-                                  WHERE t.typname IN ('bool', '_int4') ORDER BY 1""").fetchall()
-    assert rows == [("_int4",), ("bool",)]
-
-
-@pytest.mark.parametrize("literal", ["1.0e-05", ".00001"])
-def test_catalog_shows_a_numeric_default_in_plain_digits(connection, unique_name, literal):
-    """ActiveRecord sends the default 0.00001 as 1.0e-05, and reads back only defaults of this pattern."""
-    connection.execute(f"CREATE TABLE {unique_name} (rate FLOAT8 DEFAULT {literal})")
-    query = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = %s::regclass"
-    (default_text,) = connection.execute(query, [unique_name]).fetchone()
-    assert re.fullmatch(r"\d+(\.\d*)?|'.*'::[\w ]+", default_text)

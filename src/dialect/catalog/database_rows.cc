@@ -168,14 +168,16 @@ void add_functions(const CatalogContext& context, SystemRows& rows) {
 
 void add_procedures(const CatalogContext& context, SystemRows& rows) {
   constexpr int64_t kVoidOid = 2278;
-  // The only built-in function that is listed. Npgsql recognizes array types by it.
-  rows.add_row({{"oid", get_type_function_oid(Type::kTextArray, TypeFunction::kReceive)},
-                {"proname", "array_recv"},
-                {"pronamespace", kCatalogSchemaOid},
-                {"proowner", kAdminOid},
-                {"prokind", 'f'},
-                {"provolatile", 's'},
-                {"proparallel", 's'}});
+  // The only built-in functions that are listed. Npgsql and ruby-pg recognize types by them.
+  for (const CatalogEntry& function : get_type_functions()) {
+    rows.add_row({{"oid", function.oid},
+                  {"proname", function.name},
+                  {"pronamespace", kCatalogSchemaOid},
+                  {"proowner", kAdminOid},
+                  {"prokind", 'f'},
+                  {"provolatile", 's'},
+                  {"proparallel", 's'}});
+  }
   add_functions(context, rows);
   for (const auto& [entry, details] : context.catalog.get_procedures()) {
     std::vector<int64_t> types;

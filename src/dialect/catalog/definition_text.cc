@@ -9,6 +9,7 @@
 #include "dialect/syntax/identifiers.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/decimal.h"
 #include "dialect/types/wire_format.h"
 
 namespace quorate::sql {
@@ -62,7 +63,11 @@ std::string remove_public_schema(std::string_view expression) {
 
 std::string format_number_literal(Schema& schema, const std::string& text) {
   int64_t integer = 0;
-  if (!parse_number(text, integer)) return format_constant(schema, text, Type::kNumeric);
+  if (!parse_number(text, integer)) {
+    // As in PostgreSQL, without an exponent.
+    const std::optional<Decimal> number = Decimal::parse_text(text);
+    return format_constant(schema, number ? number->format_text(number->get_scale()) : text, Type::kNumeric);
+  }
   return format_constant(schema, text, std::in_range<int32_t>(integer) ? Type::kInt4 : Type::kInt8);
 }
 

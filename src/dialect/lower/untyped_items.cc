@@ -14,7 +14,9 @@ bool may_be_untyped(const Expression& value, const TokenCursor& cursor) {
 void lower_untyped_items(const TableReference& table, const ResolvedColumns& columns,
                          const TokenCursor& cursor) {
   const std::vector<QueryBlock>& blocks = table.query->blocks;
-  if (blocks.size() > 1 || blocks.front().is_distinct) return;
+  // The star precedes "FROM (". A stored translation may have spelled it out.
+  const uint32_t star_index = table.query->range.begin - 3;
+  if (blocks.size() > 1 || blocks.front().is_distinct || !cursor.get_token(star_index).is("*")) return;
   const std::vector<ResultItem>& items = blocks.front().items;
   std::vector<std::string> values;
   while (values.size() < columns.size()) values.push_back(format_lowered_column(values.size()));
@@ -34,8 +36,6 @@ void lower_untyped_items(const TableReference& table, const ResolvedColumns& col
   if (edits.empty()) return;
   for (size_t index = 0; index < values.size(); ++index)
     values[index] += " AS " + quote_identifier(columns[index].name);
-  // The star precedes "FROM (".
-  const uint32_t star_index = table.query->range.begin - 3;
   edits.push_back({{star_index, star_index + 1}, fmt::to_string(fmt::join(values, ", "))});
   edits.push_back(
       {table.alias_range, fmt::format("AS quorate_operand ({})", format_lowered_columns(columns.size()))});
