@@ -130,13 +130,11 @@ TEST_F(JobTest, GainsNoRoleFromAPromotion) {
 TEST_F(JobTest, LaterUserOfTheSameNameJoinsNoJob) {
   const std::string calls = "SELECT enqueue_unique('put', 5), enqueue_unique('put', 5)";
   for (const char* expected_ids : {"1|1", "2|2"}) {
-    user = "admin";
     run_all({"DROP USER IF EXISTS ann", "CREATE USER ann ROLE read_write"});
-    user = "ann";
-    EXPECT_EQ(run(calls), expected_ids);
+    const Command command{.user = "ann", .statements = {{calls}}, .user_generation = std::nullopt};
+    EXPECT_EQ(summarize_result(execute(command).result), expected_ids);
   }
   drain_jobs();
-  user = "admin";
   EXPECT_EQ(read("SELECT job_state(1), job_state(2)"), "failed|committed");
 }
 
