@@ -26,6 +26,7 @@ Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialStat
   context.incarnation = previous->incarnation + 1;
   context.merge_incarnation({context.self, context.incarnation});
   context.is_recovered = previous->is_recovered;
+  context.is_witnessed |= context.is_recovered;
   if (context.is_recovered) context.durable.is_disk_suspect = context.durable.is_log_partial = false;
   first_incarnation_ = previous->first_incarnation;
   target_ = previous->recovery_target;
@@ -98,6 +99,7 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
     recovered_peers_.insert(from);
   }
   replays_.erase(from);
+  if (!replies_.contains(from)) new_peer_time_ = context_.now;
   replies_[from] = std::move(reply);
   receipts_[from] = {incarnation, context_.now};
 }
@@ -225,6 +227,7 @@ RecoveryEvidence Recovery::collect_evidence() const {
           .has_heard_other_master = context_.has_heard_other_master,
           .has_member_marker = context_.has_member_marker,
           .may_predate_growth = context_.may_predate_growth,
+          .is_witnessed = context_.is_witnessed,
           .accepted_log = get_accepted_log(),
           .replaying_peer = replaying_peer};
 }
@@ -311,7 +314,7 @@ void Recovery::complete() {
   replies_.clear();
   receipts_.clear();
   target_.reset();
-  context_.is_recovered = true;
+  context_.is_recovered = context_.is_witnessed = true;
   context_.operator_trust_end = {};
   context_.durable.is_disk_suspect = context_.durable.is_log_partial = false;
   context_.durable.voted_for = context_.self;  // An earlier incarnation may have voted in this term.
@@ -358,9 +361,11 @@ const std::vector<Membership>& Recovery::get_memberships() const {
 
 std::optional<NodeId> Recovery::get_log_source() const {
   // Survivors that are too few to recover still converge, so that a backup of any one has all their commits.
-  const bool needs_log =
-      target_ ? is_more_recent(*target_, context_.log.get_end())
-              : !context_.durable.is_disk_suspect && context_.now - start_time_ >= kMasterSilenceTimeout;
+  // Of peers that return together, the nearest may have an abandoned history.
+  const bool may_converge = !context_.durable.is_disk_suspect &&
+                            context_.now - start_time_ >= kMasterSilenceTimeout &&
+                            context_.now - new_peer_time_ >= kDiscoveryPeriod;
+  const bool needs_log = target_ ? is_more_recent(*target_, context_.log.get_end()) : may_converge;
   // A log that ends in an abandoned term must be replaced before it can reach any target.
   const bool has_abandoned_tail = is_more_recent(context_.log.get_end(), get_most_recent_end());
   return needs_log || has_abandoned_tail ? find_most_recent_peer() : std::nullopt;
