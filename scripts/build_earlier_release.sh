@@ -23,7 +23,7 @@ sed --in-place -e '/-flto/d' -e 's/ -Werror//' "$directory/source/CMakeLists.txt
 {
   cmake -G Ninja -S "$directory/source" -B "$directory/build" -DCMAKE_BUILD_TYPE=None \
     -DCMAKE_CXX_FLAGS="$optimization -DNDEBUG" -DCMAKE_C_FLAGS="${optimization:--O1} -DNDEBUG" \
-    -DQUORATE_SQLITE_DIRECTORY="$PWD/build/sqlite" &&
+    -DQUORATE_SQLITE_DIRECTORY="$PWD/build/sqlite" -DQUORATE_LINK_TIME_OPTIMIZATION=OFF &&
     ninja -C "$directory/build" -j "$job_count" quorate
 } >"$directory/build.log" 2>&1 || { tail -n 40 "$directory/build.log" >&2 && exit 1; }
 mv "$directory/build/quorate" "$directory"

@@ -2,6 +2,8 @@
 
 import os
 
+from support.sql import expect_sqlstate
+
 
 def test_retry_of_a_password_statement_gets_its_first_result_after_a_secret_rotation(deploy):
     deployment = deploy()
@@ -19,6 +21,8 @@ def test_retry_of_a_password_statement_gets_its_first_result_after_a_secret_rota
         deployment.restart_nodes_in_turn()
 
     node.query(request)
+    with expect_sqlstate("22023"):
+        node.query(request.replace("first", "third"))
     node.connect(user="clerk", password="second").close()
 
 

@@ -1,5 +1,7 @@
 #include "pgwire/auth/credentials.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/derived_keys.h"
 #include "base/sqlstate.h"
 
@@ -48,6 +50,10 @@ std::string Credentials::hash_password(const std::string& user_name, const std::
                              .hint = "Give the password itself, or its SCRAM-SHA-256 verifier."});
   }
   return format_verifier(make_verifier(user_name, password));
+}
+
+std::string Credentials::hash_request_password(const std::string& request_key, const std::string& password) {
+  return absl::BytesToHexString(derive_verifier(password, request_key).stored_key);
 }
 
 ScramVerifier Credentials::get_verifier(const std::string& user_name,

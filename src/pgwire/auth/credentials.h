@@ -21,6 +21,9 @@ class Credentials {
                             const std::optional<sql::User>& user = std::nullopt,
                             bool may_be_retry = false) const;
 
+  // Identifies the password of a request under any secret, as sql::kPasswordDigestSetting. It is as slow.
+  static std::string hash_request_password(const std::string& request_key, const std::string& password);
+
   // `user` is the stored user, if there is one. No password matches the verifier of a user without one.
   ScramVerifier get_verifier(const std::string& user_name, const std::optional<sql::User>& user) const;
 

@@ -8,6 +8,7 @@
 #include "pgwire/protocol/message_reader.h"
 #include "pgwire/session/cluster_functions.h"
 #include "pgwire/session/session_statements.h"
+#include "sql/request_ids/request_text.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -158,7 +159,7 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
       sql::Statement copy = std::move(statement);
       statement = co_await run_copy_input(prepared, std::move(copy));
     }
-    if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
+    if (has_password(prepared.parsed)) co_await hash_password(prepared, statement);
     if (messages_.is_message_cancelled()) throw SqlException(execution::make_cancellation_error());
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
   } else if (kind == StatementKind::kDeclare) {
@@ -275,24 +276,30 @@ Task<> PortalRunner::confirm_login(StatementKind kind) {
   if (!request.is_linearizable && needs_current_account(kind)) co_await confirm_login(kind);
 }
 
-// Returns the text with a verifier for the password, which so stays out of the log.
-Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement) {
+// Gives `logged` a verifier for the password, which so stays out of the log.
+Task<> PortalRunner::hash_password(const PreparedStatement& statement, sql::Statement& logged) {
   auto user = std::get<sql::UserDetails>(statement.parsed.details);
   if (user.name.empty()) user.name = context_.user;  // CURRENT_USER
   if (user.password->empty()) throw SqlException(sqlstate::kDataException, "a password must not be empty");
   check_limit(user.password->size(), limits::kMaxLoginMessageBytes, "password size in bytes",
               "kMaxLoginMessageBytes");
   const bool may_be_retry = statement.parsed.request_id.has_value();
+  const std::string request_key =
+      may_be_retry ? encode(user.name) + encode(statement.parsed.request_id->get_value(logged.parameters))
+                   : "";
   // The key derivation would stall this thread's other connections.
-  auto hash = [credentials = context_.resources.credentials, user,
-               may_be_retry](node::LocalTransaction& transaction) {
-    return credentials->hash_password(user.name, *user.password, transaction.find_user(user.name),
-                                      may_be_retry);
+  auto hash = [credentials = context_.resources.credentials, user, may_be_retry,
+               request_key](node::LocalTransaction& transaction) {
+    return std::pair(
+        credentials->hash_password(user.name, *user.password, transaction.find_user(user.name), may_be_retry),
+        may_be_retry ? Credentials::hash_request_password(request_key, *user.password) : "");
   };
   node::SnapshotRequest request = context_.make_local_snapshot_request();
   request.is_linearizable = may_be_retry;  // A retry must see its first attempt.
-  const std::string verifier = co_await context_.client.run_once(request, std::move(hash));
-  co_return sql::replace_password(statement.text, verifier);
+  const std::pair<std::string, std::string> hashes =
+      co_await context_.client.run_once(request, std::move(hash));
+  logged.text = sql::replace_password(statement.text, hashes.first);
+  if (may_be_retry) logged.settings.push_back({sql::kPasswordDigestSetting, hashes.second});
 }
 
 Task<sql::Statement> PortalRunner::run_copy_input(const PreparedStatement& prepared, sql::Statement copy) {

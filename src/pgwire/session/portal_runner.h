@@ -29,7 +29,7 @@ class PortalRunner {
   bool must_confirm_login(sql::StatementKind kind) const;
   Task<> confirm_login(sql::StatementKind kind);
   Task<> confirm_login_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
-  Task<std::string> hash_password(const PreparedStatement& statement);
+  Task<> hash_password(const PreparedStatement& statement, sql::Statement& logged);
   // Returns the statement to defer for `copy`.
   Task<sql::Statement> run_copy_input(const PreparedStatement& prepared, sql::Statement copy);
   Task<> receive_copy_data(const PreparedStatement& statement, std::shared_ptr<CopyInput> input,
