@@ -1,5 +1,6 @@
 #include "sql/schema/state_migration.h"
 
+#include "sql/schema/lowered_definitions.h"
 #include "sql/transaction_context.h"
 
 namespace quorate::sql {
@@ -34,6 +35,7 @@ std::vector<std::string> migrate_stored_data(TransactionRunner run_transaction) 
   for (const Migration migrate : kMigrations)
     run_offline_transaction(run_transaction,
                             [&](TransactionContext& context) { migrate(context, warnings); });
+  refresh_lowered_definitions(run_transaction, warnings);
   return warnings;
 }
 
