@@ -165,8 +165,8 @@ def test_block_builds_an_index_and_stays_atomic(cluster, node):
             node.query("UPDATE items SET note = 'other' WHERE id = 5")
             # These conflict with a row in the primary key too.
             node.query("INSERT INTO items VALUES (1, 7919, '') ON CONFLICT DO NOTHING")
-            with expect_sqlstate("23505"):
-                node.query("INSERT INTO items VALUES (-2, 7919, '') ON CONFLICT DO NOTHING")
+            with expect_sqlstate("55P03"), node.connect(options="-c lock_timeout=50") as writer:
+                writer.execute("INSERT INTO items VALUES (-2, 7919, '') ON CONFLICT DO NOTHING")
             if commits:
                 connection.commit()
             else:

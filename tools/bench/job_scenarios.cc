@@ -1,6 +1,7 @@
 // Scenarios that run on a large backlog of jobs.
 #include <algorithm>
 
+#include "execution/scheduler/job_throttle.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/sql_client.h"
 
@@ -16,10 +17,11 @@ double get_pending_job_count(const Sample& sample) {
   return master != nullptr ? static_cast<double>(master->pending_job_count) : 0;
 }
 
-// Queues `call`, an expression of `number`, `job_count` times. The server slows the commands that add to a
-// large backlog, so jobs do it.
-void enqueue_jobs(Run& run, std::string_view call, int64_t job_count) {
+// Queues `call`, an expression of `number`, `job_count` times. The server slows the commands that add to a large
+// backlog, so jobs do it. Those stop at execution::kMaxPendingJobCount, so `uses_commands` is needed to pass that.
+void enqueue_jobs(Run& run, std::string_view call, int64_t job_count, bool uses_commands = false) {
   constexpr int64_t kJobsPerBatch = 1000;
+  constexpr int64_t kJobsPerCommand = 100'000;
   constexpr double kResumedRate = 500;
   const auto make_query = [](std::string_view expression, int64_t count) {
     return fmt::format(
@@ -29,15 +31,20 @@ void enqueue_jobs(Run& run, std::string_view call, int64_t job_count) {
   };
   run.hold_transition("queue jobs", 0, 0);
   SqlClient client(run.get_topology(), {run.wait_for_master()});
-  client.execute(fmt::format("CREATE OR REPLACE PROCEDURE enqueue_batch() AS $$ {}; $$",
-                             make_query(call, kJobsPerBatch)));
-  const int64_t last_job_id =
-      client.execute(make_query("enqueue('enqueue_batch')", (job_count + kJobsPerBatch - 1) / kJobsPerBatch))
-          .get_integer(0, 0);
-  while (
-      client.execute(fmt::format("SELECT 1 WHERE job_state({}) = 'pending'", last_job_id)).get_row_count() >
-      0) {
-    sleep_for_seconds(0.05);
+  if (uses_commands) {
+    for (int64_t count = job_count; count > 0; count -= kJobsPerCommand)
+      client.execute(make_query(call, std::min(count, kJobsPerCommand)));
+  } else {
+    client.execute(fmt::format("CREATE OR REPLACE PROCEDURE enqueue_batch() AS $$ {}; $$",
+                               make_query(call, kJobsPerBatch)));
+    const int64_t last_job_id =
+        client.execute(make_query("enqueue('enqueue_batch')", (job_count + kJobsPerBatch - 1) / kJobsPerBatch))
+            .get_integer(0, 0);
+    while (
+        client.execute(fmt::format("SELECT 1 WHERE job_state({}) = 'pending'", last_job_id)).get_row_count() >
+        0) {
+      sleep_for_seconds(0.05);
+    }
   }
   // Lets /status show the backlog, and keeps the time without load out of the next phase's longest gap.
   run.hold_transition("resume", kResumedRate, 0.2);
@@ -61,6 +68,9 @@ double get_cpu_us_per_entry(const Phase& phase, bool is_master) {
 }
 
 void configure_starvation(RunOptions& options) {
+  // Its jobs queue no successors, so the server shrinks any larger backlog faster than commands can add to it.
+  if (options.job_count > execution::kMaxPendingJobCount)
+    throw std::runtime_error(fmt::format("starvation takes at most --jobs {}", execution::kMaxPendingJobCount));
   options.schema.coalesces_jobs = false;
   options.load.low_priority_fraction = 0.1;
   options.load.max_rate = kOverloadFactor * options.rate;
@@ -102,7 +112,8 @@ void play_backlog(Run& run) {
   int64_t queued_count = 0;
   for (const int64_t job_count : {1000, 100'000, 1'000'000, 10'000'000}) {
     if (job_count > max_job_count) break;
-    enqueue_jobs(run, "enqueue('repeat_job')", job_count - std::exchange(queued_count, job_count));
+    enqueue_jobs(run, "enqueue('repeat_job')", job_count - std::exchange(queued_count, job_count),
+ /*uses_commands=*/job_count >= execution::kMaxPendingJobCount);
     run.hold_transition("settle", run.get_rate(), run.get_seconds(20) / 2);
     phases.push_back(&run.hold_phase(fmt::format("{} jobs", job_count), run.get_rate(), run.get_seconds(20)));
   }

@@ -10,7 +10,7 @@ void LoadWaiters::park(CommandQueue::Lane& lane, TimePoint end_time) {
   waiters_.emplace(connection, waiter);
   end_times_.emplace(end_time, connection);
   byte_count_ += waiter.byte_count;
-  step_count_ += task.is_step ? 1 : 0;
+  change_waiter_count_ += task.waits_for_change ? 1 : 0;
 }
 
 bool LoadWaiters::try_admit_command(const Task& command) {
@@ -30,7 +30,7 @@ void LoadWaiters::resume_connection(Connection connection, TimePoint now) {
   Task& task = waiter.lane->get_current_task();
   end_times_.erase({waiter.end_time, connection});
   byte_count_ -= waiter.byte_count;
-  step_count_ -= task.is_step ? 1 : 0;
+  change_waiter_count_ -= task.waits_for_change ? 1 : 0;
   ++version_;
   task.received_at = now;  // The wait is no sign of overload.
   queue_.unpark(*waiter.lane, CommandQueue::Turn::kLast);
@@ -49,8 +49,8 @@ void LoadWaiters::resume_all(TimePoint now) {
   resume_if([](const Task&) { return true; }, now);
 }
 
-void LoadWaiters::resume_steps(TimePoint now) {
-  if (step_count_ != 0) resume_if([](const Task& task) { return task.is_step; }, now);
+void LoadWaiters::resume_change_waiters(TimePoint now) {
+  if (change_waiter_count_ != 0) resume_if([](const Task& task) { return task.waits_for_change; }, now);
 }
 
 void LoadWaiters::resume_expired(TimePoint now) {

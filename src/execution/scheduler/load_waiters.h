@@ -23,8 +23,8 @@ class LoadWaiters {
   bool try_admit_command(const Task& command);
 
   void resume_all(TimePoint now);
-  // Resumes only the steps of long changes. Those also wait for stepped changes, which any DDL can end.
-  void resume_steps(TimePoint now);
+  // See Task::waits_for_change.
+  void resume_change_waiters(TimePoint now);
   void resume_connection(Connection connection, TimePoint now);
   void resume_expired(TimePoint now);
 
@@ -47,7 +47,7 @@ class LoadWaiters {
   std::map<Connection, Waiter> waiters_;
   std::set<std::pair<TimePoint, Connection>> end_times_;
   size_t byte_count_ = 0;
-  size_t step_count_ = 0;
+  size_t change_waiter_count_ = 0;
   uint64_t version_ = 0;
 };
 

@@ -40,7 +40,7 @@ constexpr size_t kMaxBacklogParkedJobCount = 4096;
 constexpr size_t kMaxDeferredJobCount = 1024;
 
 Error make_load_queue_error() {
-  return {sqlstate::kBusy, "too many writes are waiting for a large COPY", "retry_after_ms=1000"};
+  return {sqlstate::kBusy, "too many writes are waiting for a large COPY or a new index", "retry_after_ms=1000"};
 }
 
 // No client retries a job, so it outlasts this node's own trouble. It also waits if even its failure cannot
@@ -364,22 +364,30 @@ void TaskScheduler::resume_backlog_waiters(TimePoint now) {
 // See sql::LoadLocks. A load ends only by a step that changes the schema.
 void TaskScheduler::record_schema_change(const Task& task, TimePoint now) {
   ++schema_change_count_;
-  if (!task.has_step) return load_waiters_.resume_steps(now);
-  ++load_change_count_;
-  load_waiters_.resume_all(now);
+  if (task.has_step) {
+    ++load_change_count_;
+    load_waiters_.resume_all(now);
+  } else {
+    load_waiters_.resume_change_waiters(now);
+  }
+  if (!std::exchange(has_jobs_waiting_for_change_, false) && !task.has_step) return;
   queue_.set_has_evicted_jobs(false);
   if (options_.on_load_ended) options_.on_load_ended();
 }
 
 TaskScheduler::Action TaskScheduler::wait_for_load(Run& run, const Error& conflict, TimePoint now) {
   Task& task = run.task;
+  task.waits_for_change = task.is_step || !conflict.constraint.empty();
   // The signal may have come after the attempt's snapshot.
   const bool has_schema_changed =
       std::exchange(run.schema_change_count, schema_change_count_) != schema_change_count_;
   const bool has_load_changed =
       std::exchange(run.load_change_count, load_change_count_) != load_change_count_;
-  if (task.is_step ? has_schema_changed : has_load_changed) return Action::kExecute;
-  if (task.is_job()) return evict_job(run, EvictionCause::kLoad, now);
+  if (task.waits_for_change ? has_schema_changed : has_load_changed) return Action::kExecute;
+  if (task.is_job()) {
+    has_jobs_waiting_for_change_ |= task.waits_for_change;
+    return evict_job(run, EvictionCause::kLoad, now);
+  }
 
   if (task.lock_timeout_ms != 0)
     task.load_wait_end_time = std::min(task.load_wait_end_time, now + milliseconds(task.lock_timeout_ms));

@@ -64,7 +64,8 @@ void LockServer::start_row_wait(execution::RowWait wait, TimePoint now) {
   table_.acquire(owner, wait_id,
                  {.locks = std::move(wait.rows),
                   .wait = sql::LockWait::kImplicit,
-                  .timeout_ms = static_cast<uint64_t>(timeout_ms)},
+                  .timeout_ms = static_cast<uint64_t>(timeout_ms),
+ .holds_load = wait.changes_schema},
                  now);
 }
 

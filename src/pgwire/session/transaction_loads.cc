@@ -21,11 +21,12 @@ bool is_same_load(const sql::LoadDefinition& left, const sql::LoadDefinition& ri
   return left.table == right.table && left.locks == right.locks && left.schema_digest == right.schema_digest;
 }
 
-// Whether `writer` writes a table that `other` has locked.
-bool writes_locked_table(const sql::LoadDefinition& writer, const sql::LoadDefinition& other) {
+// Whether `writer` writes a table that `other` has locked in at least `min_mode`.
+bool writes_locked_table(const sql::LoadDefinition& writer, const sql::LoadDefinition& other,
+                         sql::TableLockMode min_mode = sql::TableLockMode::kPrimaryKeys) {
   return std::ranges::any_of(writer.locks, [&](const sql::TableLock& lock) {
     return lock.mode == sql::TableLockMode::kFork &&
-           std::ranges::count(other.locks, lock.table, &sql::TableLock::table) != 0;
+           std::ranges::any_of(other.locks, [&](const sql::TableLock& held) { return held.table == lock.table && held.mode >= min_mode; });
   });
 }
 
@@ -58,8 +59,9 @@ bool Transaction::can_extend_load(const sql::LoadDefinition& definition) const {
 // The transaction's own loads and changes last until it ends, even after ROLLBACK TO.
 std::string Transaction::find_own_obstacle(const sql::LoadPlan& plan) const {
   for (const HeldLoad& earlier : state_.loads) {
-    if (writes_locked_table(plan.definition, earlier.definition) ||
-        (is_undone(earlier, plan) && writes_locked_table(earlier.definition, plan.definition)))
+    if (is_undone(earlier, plan)
+            ? writes_locked_table(plan.definition, earlier.definition) || writes_locked_table(earlier.definition, plan.definition)
+            : writes_locked_table(plan.definition, earlier.definition, sql::TableLockMode::kContents))
       return "an earlier large COPY of its transaction uses one of its tables";
   }
   for (const auto& [table, mode] : plan.definition.locks) {
@@ -184,7 +186,7 @@ Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const 
     if (plan.obstacle.empty()) plan.obstacle = find_own_obstacle(plan);
     if (!plan.obstacle.empty() && !can_extend)
       throw SqlException(sqlstate::kFeatureNotSupported, plan.obstacle);
-    // A later statement of the block may add the parents.
+    // The steps check a deferred unique key early, and a deferred foreign key may cost the commit a scan.
     const bool prefers_command = plan.has_deferred_key && state_.status != TransactionStatus::kIdle;
     if (!fits_command || !prefers_command) {
       is_extension = can_extend;

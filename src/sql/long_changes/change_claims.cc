@@ -1,5 +1,6 @@
 #include "sql/long_changes/change_claims.h"
 
+#include "base/sqlstate.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/long_changes/change_handler.h"
@@ -55,6 +56,17 @@ std::optional<SteppedChange> claim_change(TransactionContext& context, ChangeReq
       may_have_written(context, request.table) || may_have_written(context, request.referenced_table);
   throw NondeterministicError{
       make_change_needed_error({std::move(request), has_written, options->statement_index})};
+}
+
+void check_unfinished_index(TransactionContext& context, const Error& error) {
+  // A real index has a table. The index may be that of the running DO, which every retry would meet again.
+  if (error.sqlstate != sqlstate::kUniqueViolation || !error.table.empty() ||
+      !context.inputs.may_reject_statement() || find_change_options(context.settings))
+    return;
+  for (const SteppedChange& change : list_changes(context)) {
+    if (change.request.kind == ChangeKind::kIndex && !change.failure && change.request.subject == error.constraint)
+      context.rows.get_load_locks().throw_index_conflict(error.constraint);
+  }
 }
 
 bool may_have_written(const TransactionContext& context, const std::string& table) {

@@ -16,6 +16,10 @@ namespace quorate::sql {
 std::optional<SteppedChange> claim_change(TransactionContext& context, ChangeRequest request,
                                           const std::string& measured_table = "");
 
+// Takes the error of a write. If the hidden index of a change has caused it, this throws as
+// LoadLocks::throw_index_conflict does. It needs no Connection::run_as_ddl.
+void check_unfinished_index(TransactionContext& context, const Error& error);
+
 // Whether an earlier statement of the transaction may have written rows of `table`. It holds alike on all
 // nodes for a statement that has ChangeOptions.
 bool may_have_written(const TransactionContext& context, const std::string& table);

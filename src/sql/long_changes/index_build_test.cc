@@ -9,6 +9,7 @@
 
 #include "base/sqlstate.h"
 #include "sql/direct/btree_cursor.h"
+#include "dialect/lock.h"
 #include "sql/long_changes/change_store.h"
 #include "sql/long_changes/steps.h"
 #include "sqlite/sqlite_value.h"
@@ -201,9 +202,14 @@ class SimulatedBuild final : public ChangeDriver, public TestDatabase {
 
   // The hidden index may refuse a write, but must not change its effect.
   void write_both_tables(Command command) {
-    const CommandResult result = execute(command).result;
-    if (is_unique_ && result.error && result.error->sqlstate == sqlstate::kUniqueViolation &&
-        result.error->message.find("built") != std::string::npos)
+    CommandResult result;
+    try {
+      result = execute(command).result;
+    } catch (const SqlException& exception) {
+      result.error = exception.get_error();
+    }
+    if (is_unique_ && result.error && result.error->constraint == "built" &&
+        (result.error->sqlstate == kLockNotAvailable || result.error->sqlstate == sqlstate::kUniqueViolation))
       return;
     for (Statement& statement : command.statements) statement.text = replace_table(statement.text);
     const CommandResult expected = execute(command).result;

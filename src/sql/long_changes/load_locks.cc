@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/lock.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/syntax/statement.h"
 #include "sqlite/nondeterministic_error.h"
 
 namespace quorate::sql {
@@ -79,6 +80,23 @@ void LoadLocks::throw_conflict(const std::string& table, bool holds_load) const 
       {.sqlstate = may_wait ? kLockNotAvailable : sqlstate::kSerializationFailure,
        .message = fmt::format("a large COPY has locked the table \"{}\"", table),
        .hint = may_wait ? "" : "A transaction with a large COPY of its own does not wait. Retry it."}};
+}
+
+void LoadLocks::throw_index_conflict(const std::string& index) const {
+  // A transaction with DDL may have a stepped change itself, even this one.
+  const auto may_hold_change = [](const Statement& statement) {
+    try {
+      return !statement.step.empty() || parse_statement(statement.text).kind == StatementKind::kDdl;
+    } catch (const SqlException&) {
+      return false;
+    }
+  };
+  const bool may_wait = is_enforced_ && std::ranges::none_of(statements_, may_hold_change);
+  throw NondeterministicError{
+      {.sqlstate = may_wait ? kLockNotAvailable : sqlstate::kSerializationFailure,
+       .message = fmt::format("the row is a duplicate in the unique index \"{}\", which is not yet committed", index),
+       .hint = may_wait ? "" : "Retry the transaction.",
+       .constraint = index}};
 }
 
 }  // namespace quorate::sql

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sql/long_changes/steps.h"
 #include "sqlite/connection.h"
 
@@ -36,6 +38,7 @@ class LoadLocks {
     step_load_id_ = 0;
     earlier_published_ids_.clear();
     violated_ids_.clear();
+    unchecked_table_oids_.clear();
   }
   // `statements` must outlast the transaction.
   void set_statements(std::span<const Statement> statements) { statements_ = statements; }
@@ -55,10 +58,15 @@ class LoadLocks {
   const std::vector<LoadId>& get_violated_ids() const { return violated_ids_; }
   // For a change that `table` of some load excludes.
   [[noreturn]] void throw_conflict(const std::string& table, bool holds_load = false) const;
+  // For a write that the hidden unique `index` of a stepped change has refused. That may yet be undone, or
+  // become the index to which an ON CONFLICT clause applies. Error::constraint is set.
+  [[noreturn]] void throw_index_conflict(const std::string& index) const;
   // The loads that any statement of the transaction publishes.
   std::vector<LoadId> list_published_ids() const;
   // Those of the statements that have run so far, even if ROLLBACK TO has undone them.
   std::vector<LoadId>& get_earlier_published_ids() { return earlier_published_ids_; }
+  // See deferred_keys.h. ROLLBACK TO keeps them.
+  std::set<int64_t>& get_unchecked_table_oids() { return unchecked_table_oids_; }
 
  private:
   Connection& connection_;
@@ -68,6 +76,7 @@ class LoadLocks {
   LoadId step_load_id_ = 0;
   std::vector<LoadId> earlier_published_ids_;
   std::vector<LoadId> violated_ids_;
+  std::set<int64_t> unchecked_table_oids_;
 };
 
 }  // namespace quorate::sql

@@ -32,6 +32,10 @@ class LoadStore final : public storage::ForkPages {
   LoadState read_state();
   void write_state(const LoadState& state);
 
+  // Whether a step has left a deferred foreign key violated. See deferred_keys.h.
+  bool has_violations() { return !read_row(kViolations << 32).empty(); }
+  void record_violations();
+
   bool is_owned(storage::PageNumber number) override {
     return get_chunk(kOwned, number).pages.contains(number);
   }
@@ -40,7 +44,7 @@ class LoadStore final : public storage::ForkPages {
 
  private:
   // The upper half of a row's key. The lower half numbers the chunks of a set.
-  enum RowKind : int64_t { kState, kOwned, kReplaced };
+  enum RowKind : int64_t { kState, kOwned, kReplaced, kViolations };
   struct Chunk {
     storage::PageSet pages;
     bool is_changed = false;

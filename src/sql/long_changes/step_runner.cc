@@ -6,12 +6,14 @@
 #include "dialect/syntax/ascii.h"
 #include "sql/long_changes/change_steps.h"
 #include "sql/long_changes/change_store.h"
+#include "sql/long_changes/deferred_keys.h"
 #include "sql/long_changes/load_plan.h"
 #include "sql/long_changes/load_store.h"
 #include "sql/privilege_check.h"
 #include "sql/request_ids/request_record.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_storage.h"
+#include "sql/writes/constraint_timing.h"
 #include "sql/writes/copy_loader.h"
 #include "sql/writes/deferrable_keys.h"
 #include "sql/writes/reference_check.h"
@@ -114,7 +116,7 @@ class StepRunner {
         run_in_forks(step.id, step.step_number, [&](const std::string& table, LoadState& state) {
           if (state.progress.has_unchecked_keys) orphan_keys = list_next_orphans(table, state);
         });
-    if (!orphan_keys.empty()) check_rows_are_old(get_definition(step.id), orphan_keys);
+    if (!orphan_keys.empty()) check_orphans(step.id, orphan_keys);
     return result;
   }
 
@@ -139,6 +141,7 @@ class StepRunner {
     for (const storage::ForkedTree& tree : state.trees) {
       if (tree.fork_root != 0) store.add_replaced(tree.root);
     }
+    if (store.has_violations()) add_unchecked_tables(context_, definition);
     store.write_state(state);
     store.remove_load(/*is_published=*/true);
     connection.run_as_ddl([&] {
@@ -161,6 +164,7 @@ class StepRunner {
       if (definition.starts_empty && equals_ignoring_case(table, definition.table))
         write = BlockWrite::kReloaded;
     }
+    check_loaded_keys(context_, /*includes_deferred=*/false);
     return result;
   }
 
@@ -235,14 +239,15 @@ class StepRunner {
               .hint = "Retry the transaction."});
   }
 
-  // A load may read what an earlier one of its block has written.
+  // A load may read what an earlier one of its block has written, and add parents for that one's rows.
   void check_other_loads(const BeginLoad& step) {
     for (const auto& [id, definition] : locks_.list_loads()) {
       const bool is_earlier = std::ranges::count(step.earlier_ids, id) != 0;
       for (const TableLock& lock : step.definition.locks) {
         const auto other = std::ranges::find(definition.locks, lock.table, &TableLock::table);
-        if (other != definition.locks.end() &&
-            (lock.mode == TableLockMode::kFork || (other->mode == TableLockMode::kFork && !is_earlier)))
+        if (other == definition.locks.end()) continue;
+        if (is_earlier ? lock.mode == TableLockMode::kFork && other->mode >= TableLockMode::kContents
+                       : lock.mode == TableLockMode::kFork || other->mode == TableLockMode::kFork)
           locks_.throw_conflict(lock.table, /*holds_load=*/!step.earlier_ids.empty());
       }
     }
@@ -279,6 +284,8 @@ class StepRunner {
     // At the end of the command, the forks are out of sight.
     check_reported_keys(context_, /*includes_deferred=*/true);
     context_.reported_keys.clear();
+    const bool has_violations = has_deferred_violation(context_) && can_defer_keys(context_, get_definition(id));
+    if (has_violations) reset_deferred_violations(context_);
     connection.commit_transaction();
     connection.defer_transaction();
 
@@ -293,6 +300,7 @@ class StepRunner {
     }
     connection.revalidate_cached_pages();
     ++state.step_count;
+    if (has_violations) store.record_violations();
     store.write_state(state);
     return make_result(state.progress);
   }
@@ -325,13 +333,16 @@ class StepRunner {
 
   // Call outside the forks. A key that is NOT VALID exempts the rows that the table had before the load,
   // which has no trigger that could change them.
-  void check_rows_are_old(const LoadDefinition& definition, std::span<const Row> orphan_keys) {
+  void check_orphans(LoadId id, std::span<const Row> orphan_keys) {
+    const LoadDefinition& definition = get_definition(id);
     const std::string& table = definition.table;
     const std::string query =
         fmt::format("SELECT 1 FROM {} WHERE ({}) = {}", quote_identifier(table),
                     format_row_key(context_, table), format_parameters(1, orphan_keys.front().size()));
     const auto is_old = [&](const Row& key) { return !context_.connection.run_query(query, key).empty(); };
     if (!definition.starts_empty && std::ranges::all_of(orphan_keys, is_old)) return;
+    if (has_only_deferred_foreign_keys(context_, table) && can_defer_keys(context_, definition))
+      return LoadStore(context_, id).record_violations();
     throw SqlException(
         Error{.sqlstate = sqlstate::kForeignKeyViolation,
               .message = fmt::format("COPY {}: a row violates a foreign key constraint", table),

@@ -4,6 +4,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "sql/long_changes/deferred_keys.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/table_constraints.h"
 #include "sql/schema/table_storage.h"
@@ -68,6 +69,13 @@ void set_constraint_timing(TransactionContext& context, TokenCursor& cursor) {
   context.has_deferred_keys |= !is_immediate;
   for (const std::string& name : names) timing.is_immediate_by_name[name] = is_immediate;
   check_immediate_keys(context);
+  if (is_immediate) check_loaded_keys(context, /*includes_deferred=*/false);
+}
+
+bool is_made_immediate(const TransactionContext& context, const std::string& key_name) {
+  const ConstraintTiming& timing = context.constraint_timing;
+  const auto named = timing.is_immediate_by_name.find(to_lower(key_name));
+  return named != timing.is_immediate_by_name.end() ? named->second : timing.is_immediate_by_default;
 }
 
 void check_immediate_keys(TransactionContext& context) {
@@ -78,10 +86,7 @@ void check_immediate_keys(TransactionContext& context) {
       !has_deferred_violation(context))
     return;
   for (const auto& [table, key] : list_deferrable_keys(context, /*is_deferred=*/true)) {
-    const auto named = timing.is_immediate_by_name.find(to_lower(key.name));
-    const bool is_immediate =
-        named != timing.is_immediate_by_name.end() ? named->second : timing.is_immediate_by_default;
-    if (is_immediate && may_be_violated(context, table, key)) validate_constraint(context, table, key);
+    if (is_made_immediate(context, key.name) && may_be_violated(context, table, key)) validate_constraint(context, table, key);
   }
 }
 
