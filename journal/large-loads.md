@@ -61,5 +61,5 @@ Of 70 variants of a CSV file, as spreadsheets and people write them, none was mi
 
 - Concurrent writers of the loaded table, as above.
 - A large `COPY` into a table that its own block has created, altered or written, other than emptied. It runs as one command if that fits. [A replay under the load's locks](bugs/load-misses-its-blocks-ddl.md) finds these cases.
-- Deferred constraints are checked at each step, and not at `COMMIT`.
+- Deferred unique keys are checked at each step. [Foreign keys](bugs/load-checks-deferred-keys-early.md) may wait for `COMMIT`.
 - No load above 2.2 GB has run, and none beside the burst.

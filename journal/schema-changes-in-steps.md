@@ -101,5 +101,5 @@ On the machine's shared disk, the same size at 15,000 a second fell to 2,500 a s
 - The run at 40,000 a second, which [one disk cannot serve](schema-changes-under-load.md). Its indexes start with the user, so the sort is nearly in order; a random key is unmeasured.
 - A parallel scan. At the rate above, 6.6 billion rows take 4 hours, and a failover repeats all of it.
 - A column that the transaction has added counts only as a plain key, and not in an expression or a predicate.
-- After `ROLLBACK TO` has undone `CREATE UNIQUE INDEX`, the hidden index refuses other transactions' duplicates until the block ends. The block's commit repeats the statement, and would otherwise need a second build.
+- After `ROLLBACK TO` has undone `CREATE UNIQUE INDEX`, the hidden index [delays](bugs/unfinished-index-refuses-writes.md) other transactions' duplicates until the block ends. The block's commit repeats the statement, and would otherwise need a second build.
 - A step logs the master's keys, so a node that [replays it later with another library](bugs/index-keys-of-another-library.md) cannot notice that it would compute others. Checking each entry would cost every node a read of its row.

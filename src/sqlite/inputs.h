@@ -30,6 +30,11 @@ class Inputs {
   void set_time_us(int64_t time_us) { time_us_ = time_us; }
   // Constant within a statement, and not below get_time_us.
   int64_t get_statement_time_us();
+  // For a part of a statement that has begun earlier. advance_clock_us still begins at the present.
+  void set_statement_time_us(int64_t time_us) {
+    clock_call_count_ = std::max<int64_t>(get_local_time_us() - time_us, 0);
+    statement_time_us_ = time_us;
+  }
   // Begins at get_statement_time_us, and rises by 1 with each call.
   int64_t advance_clock_us() { return get_statement_time_us() + clock_call_count_++; }
   // The same as far as the client's node knows, for a decision that a replay does not repeat.

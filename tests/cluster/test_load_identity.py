@@ -1,6 +1,6 @@
 """A large COPY and a change in steps use the tables, labels and request IDs that their statements have."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -267,3 +267,53 @@ def test_wait_for_a_lock_of_a_waiting_copy_is_a_deadlock(node, holds_index):
         holder.rollback()
         assert load.result() == ROW_COUNT
     assert count_loaded_rows(node) == ROW_COUNT
+
+
+@pytest.mark.parametrize("change", ["CREATE INDEX ON items (ref)", "ALTER TABLE items ALTER ref TYPE TEXT"])
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_copy_plans_again_after_the_change_that_it_has_waited_for(node, change, is_in_block):
+    with (node.connect(autocommit=False, options="-c quorate.stepped_change_threshold=0") as migration,
+          node.connect(autocommit=not is_in_block) as loader, ThreadPoolExecutor() as executor):
+        migration.execute(change)
+        loader.execute("SELECT 1")
+        load = executor.submit(copy_rows, loader, byte_count=OVERSIZED_BYTES)
+        wait([load], timeout=1)
+        migration.commit()
+        assert load.result() == ROW_COUNT
+    assert count_loaded_rows(node) == ROW_COUNT
+
+
+@pytest.mark.parametrize("statement", ["SET LOCAL quorate.request_id = 'upload'",
+                                       "INSERT INTO uploads VALUES (1) WITH (request_id = 'upload')"])
+@pytest.mark.parametrize("overlaps", [False, True])
+def test_retry_of_a_block_gets_22023_from_its_copy(node, statement, overlaps):
+    node.query("CREATE TABLE uploads (id INTEGER)")
+    with node.connect(autocommit=False) as first, node.connect(autocommit=False) as retry:
+        for connection in [first, retry] if overlaps else [first]:
+            connection.execute(statement)
+        copy_rows(first, byte_count=OVERSIZED_BYTES)
+        first.commit()
+        with expect_sqlstate("22023"):
+            if not overlaps:
+                retry.execute(statement)
+            copy_rows(retry, byte_count=OVERSIZED_BYTES)
+        retry.rollback()
+
+
+@pytest.mark.parametrize("change", ["DROP TABLE items", "ALTER TABLE items RENAME ref TO other"])
+def test_retry_gets_its_result_after_a_schema_change(node, change):
+    with node.connect() as connection:
+        for statement in (change, "SELECT 1"):
+            assert copy_rows(connection, options="(request_id 'a')", byte_count=OVERSIZED_BYTES) == ROW_COUNT
+            connection.execute(statement)
+
+
+def test_steps_share_one_statement_timestamp(node):
+    node.query("CREATE TABLE events (id INTEGER, ref INTEGER,"
+               " sent_at TIMESTAMPTZ DEFAULT statement_timestamp(),"
+               " stored_at TIMESTAMPTZ DEFAULT clock_timestamp())")
+    with node.connect() as connection:
+        copy_rows(connection, "events")
+    assert node.query("SELECT count(DISTINCT sent_at), bool_and(sent_at <= stored_at),"
+                      " max(stored_at) FILTER (WHERE id = 1) < max(stored_at) FILTER (WHERE id = 129)"
+                      " FROM events") == [(1, True, True)]

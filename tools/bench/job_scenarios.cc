@@ -17,8 +17,9 @@ double get_pending_job_count(const Sample& sample) {
   return master != nullptr ? static_cast<double>(master->pending_job_count) : 0;
 }
 
-// Queues `call`, an expression of `number`, `job_count` times. The server slows the commands that add to a large
-// backlog, so jobs do it. Those stop at execution::kMaxPendingJobCount, so `uses_commands` is needed to pass that.
+// Queues `call`, an expression of `number`, `job_count` times. The server slows the commands that add to a
+// large backlog, so jobs do it. Those stop at execution::kMaxPendingJobCount, so `uses_commands` is needed to
+// pass that.
 void enqueue_jobs(Run& run, std::string_view call, int64_t job_count, bool uses_commands = false) {
   constexpr int64_t kJobsPerBatch = 1000;
   constexpr int64_t kJobsPerCommand = 100'000;
@@ -38,7 +39,8 @@ void enqueue_jobs(Run& run, std::string_view call, int64_t job_count, bool uses_
     client.execute(fmt::format("CREATE OR REPLACE PROCEDURE enqueue_batch() AS $$ {}; $$",
                                make_query(call, kJobsPerBatch)));
     const int64_t last_job_id =
-        client.execute(make_query("enqueue('enqueue_batch')", (job_count + kJobsPerBatch - 1) / kJobsPerBatch))
+        client
+            .execute(make_query("enqueue('enqueue_batch')", (job_count + kJobsPerBatch - 1) / kJobsPerBatch))
             .get_integer(0, 0);
     while (
         client.execute(fmt::format("SELECT 1 WHERE job_state({}) = 'pending'", last_job_id)).get_row_count() >
@@ -68,9 +70,11 @@ double get_cpu_us_per_entry(const Phase& phase, bool is_master) {
 }
 
 void configure_starvation(RunOptions& options) {
-  // Its jobs queue no successors, so the server shrinks any larger backlog faster than commands can add to it.
+  // Its jobs queue no successors, so the server shrinks any larger backlog faster than commands can add to
+  // it.
   if (options.job_count > execution::kMaxPendingJobCount)
-    throw std::runtime_error(fmt::format("starvation takes at most --jobs {}", execution::kMaxPendingJobCount));
+    throw std::runtime_error(
+        fmt::format("starvation takes at most --jobs {}", execution::kMaxPendingJobCount));
   options.schema.coalesces_jobs = false;
   options.load.low_priority_fraction = 0.1;
   options.load.max_rate = kOverloadFactor * options.rate;
@@ -113,7 +117,7 @@ void play_backlog(Run& run) {
   for (const int64_t job_count : {1000, 100'000, 1'000'000, 10'000'000}) {
     if (job_count > max_job_count) break;
     enqueue_jobs(run, "enqueue('repeat_job')", job_count - std::exchange(queued_count, job_count),
- /*uses_commands=*/job_count >= execution::kMaxPendingJobCount);
+                 /*uses_commands=*/job_count >= execution::kMaxPendingJobCount);
     run.hold_transition("settle", run.get_rate(), run.get_seconds(20) / 2);
     phases.push_back(&run.hold_phase(fmt::format("{} jobs", job_count), run.get_rate(), run.get_seconds(20)));
   }

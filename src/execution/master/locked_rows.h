@@ -20,7 +20,7 @@ struct RowWait {
   std::vector<sql::Lock> rows;
   TimePoint end_time;
   std::weak_ptr<LockToken> token;  // It expires once the task has its log entry.
-  bool changes_schema = false;  // So it may end a load or a stepped change, for which the holders wait.
+  bool changes_schema = false;     // So it may end a load or a stepped change, for which the holders wait.
 };
 
 // Orders each write of a row with the grants of that row's lock: either the write waits for the holder, or

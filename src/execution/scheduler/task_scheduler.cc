@@ -40,7 +40,8 @@ constexpr size_t kMaxBacklogParkedJobCount = 4096;
 constexpr size_t kMaxDeferredJobCount = 1024;
 
 Error make_load_queue_error() {
-  return {sqlstate::kBusy, "too many writes are waiting for a large COPY or a new index", "retry_after_ms=1000"};
+  return {sqlstate::kBusy, "too many writes are waiting for a large COPY or a new index",
+          "retry_after_ms=1000"};
 }
 
 // No client retries a job, so it outlasts this node's own trouble. It also waits if even its failure cannot

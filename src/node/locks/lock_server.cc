@@ -65,7 +65,7 @@ void LockServer::start_row_wait(execution::RowWait wait, TimePoint now) {
                  {.locks = std::move(wait.rows),
                   .wait = sql::LockWait::kImplicit,
                   .timeout_ms = static_cast<uint64_t>(timeout_ms),
- .holds_load = wait.changes_schema},
+                  .holds_load = wait.changes_schema},
                  now);
 }
 

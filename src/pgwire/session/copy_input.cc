@@ -54,7 +54,10 @@ std::string CopyInput::take_data() {
 }
 
 sql::Fingerprint CopyInput::compute_command_fingerprint(const sql::CopyDetails& copy) const {
-  return sql::compute_copy_fingerprint(copy, FileMapping(*file_).get_bytes());
+  FileMapping mapping(*file_);
+  const sql::Fingerprint fingerprint = sql::compute_copy_fingerprint(copy, mapping.get_bytes());
+  mapping.check_and_release(mapping.get_bytes().size());
+  return fingerprint;
 }
 
 void CopyInput::start_reading(const sql::CopyOptions& options, std::vector<sql::Column> columns,

@@ -24,12 +24,13 @@ constexpr Duration kMaxCheckpointDelay = 20 * kStepDuration;  // Of each step.
 
 Task<> SteppedLoad::begin_load(const HeldLoad& load, std::vector<sql::LoadId> earlier_ids, StepWait wait) {
   wait_ = std::move(wait);
-  add_step(sql::BeginLoad{load.id, load.definition, std::move(earlier_ids)}, 0);
+  add_step(encode(sql::Step(sql::BeginLoad{load.id, load.definition, std::move(earlier_ids)})), 0);
   co_await collect_outcomes(/*awaits_all=*/true);
   wait_ = {};
 }
 
 Task<> SteppedLoad::load_rows(HeldLoad& load, std::shared_ptr<CopyInput> input, int64_t time_us) {
+  const int64_t statement_time_us = std::max(time_us, get_wall_time_us());
   CopyInput::Rows rows;
   while (!rows.is_last) {
     auto read_rows = [input, count = step_row_count_] { return input->read_rows(count); };
@@ -40,22 +41,24 @@ Task<> SteppedLoad::load_rows(HeldLoad& load, std::shared_ptr<CopyInput> input, 
     for (const TimePoint deadline = Clock::now() + kMaxCheckpointDelay;
          context_.resources.database.is_checkpoint_behind() && Clock::now() < deadline;)
       co_await pause_thread(kCheckpointPollInterval);
-    add_step(sql::LoadRows{load.id, load.step_count++, time_us, rows.bytes}, rows.count);
+    std::string step = encode(sql::Step(sql::LoadRows{load.id, load.step_count++, time_us, rows.bytes}));
+    encode_to(step, statement_time_us);
+    add_step(std::move(step), rows.count);
   }
   co_await collect_outcomes(/*awaits_all=*/true);
   if (rows.error) throw SqlException(std::move(*rows.error));
   while (progress_.has_unchecked_keys) {
-    add_step(sql::CheckLoadKeys{load.id, load.step_count++}, 0);
+    add_step(encode(sql::Step(sql::CheckLoadKeys{load.id, load.step_count++})), 0);
     co_await collect_outcomes(/*awaits_all=*/false);
   }
   co_await collect_outcomes(/*awaits_all=*/true);
   load.row_count = progress_.row_count;
 }
 
-void SteppedLoad::add_step(const sql::Step& step, size_t row_count) {
+void SteppedLoad::add_step(std::string step, size_t row_count) {
   const auto duration = std::chrono::duration_cast<Duration>(row_duration_ * static_cast<double>(row_count));
   submit_step(window_.emplace_back(std::make_shared<SentStep>(
-      SentStep{encode(step), row_count, duration == Duration() ? kStepDuration : duration})));
+      SentStep{std::move(step), row_count, duration == Duration() ? kStepDuration : duration})));
 }
 
 void SteppedLoad::submit_step(const std::shared_ptr<SentStep>& step) {
@@ -91,6 +94,7 @@ Task<> SteppedLoad::collect_outcomes(bool awaits_all) {
       if (!awaits_all && !is_window_full()) break;
       co_await context_.event.wait();
     } else if (const std::optional<Error>& error = step.outcome->result.error) {
+      commit_index_ = std::max(commit_index_, step.outcome->commit_index);
       if (!node::is_transient_error(*error)) throw SqlException(*error);
       co_await resend_steps();
     } else {

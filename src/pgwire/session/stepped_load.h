@@ -36,7 +36,7 @@ class SteppedLoad {
   Task<> begin_load(const HeldLoad& load, std::vector<sql::LoadId> earlier_ids, StepWait wait);
   // Adds the rows of `input`, which has started reading, to the load, and checks their keys.
   Task<> load_rows(HeldLoad& load, std::shared_ptr<CopyInput> input, int64_t time_us);
-  // Of the last step.
+  // Of the last step, even if that has failed.
   Index get_commit_index() const { return commit_index_; }
 
  private:
@@ -48,7 +48,7 @@ class SteppedLoad {
     std::optional<node::WriteOutcome> outcome;
   };
 
-  void add_step(const sql::Step& step, size_t row_count);
+  void add_step(std::string step, size_t row_count);
   void submit_step(const std::shared_ptr<SentStep>& step);
   bool is_window_full() const;
   // Waits until the window has room, or is empty. Throws the error of the first step that has failed.

@@ -195,9 +195,13 @@ class Transaction {
   StepWait make_step_wait();
   Task<> begin_load(SteppedLoad& steps, const sql::Statement& copy, const sql::LoadPlan& plan);
   void release_unpublished_load();
-  Task<sql::PublishLoad> run_load(const sql::Statement& copy, const sql::ParsedStatement& parsed,
-                                  std::shared_ptr<CopyInput> input, sql::LoadPlan plan,
-                                  node::Interrupt interrupt);
+  Task<sql::PublishLoad> run_load(SteppedLoad& steps, const sql::Statement& copy,
+                                  const sql::ParsedStatement& parsed, std::shared_ptr<CopyInput> input,
+                                  sql::LoadPlan plan);
+  Task<std::optional<sql::PublishLoad>> try_run_load(const sql::Statement& copy,
+                                                     const sql::ParsedStatement& parsed,
+                                                     std::shared_ptr<CopyInput> input, bool fits_command,
+                                                     node::Interrupt interrupt);
   Task<> advance_snapshot(Index index);
 
   // In transaction_changes.cc.

@@ -17,6 +17,12 @@ Error make_obstacle_error(std::string_view obstacle) {
           .hint = "Remove that cause, or split the data."};
 }
 
+// Whether the statement or its data has caused `error`, as opposed to the state of the cluster or a timeout.
+bool is_statement_error(const Error& error) {
+  return std::ranges::any_of(std::array{"22", "23", "42", "54", "P0"},
+                             [&](const char* prefix) { return error.sqlstate.starts_with(prefix); });
+}
+
 bool is_same_load(const sql::LoadDefinition& left, const sql::LoadDefinition& right) {
   return left.table == right.table && left.locks == right.locks && left.schema_digest == right.schema_digest;
 }
@@ -26,7 +32,9 @@ bool writes_locked_table(const sql::LoadDefinition& writer, const sql::LoadDefin
                          sql::TableLockMode min_mode = sql::TableLockMode::kPrimaryKeys) {
   return std::ranges::any_of(writer.locks, [&](const sql::TableLock& lock) {
     return lock.mode == sql::TableLockMode::kFork &&
-           std::ranges::any_of(other.locks, [&](const sql::TableLock& held) { return held.table == lock.table && held.mode >= min_mode; });
+           std::ranges::any_of(other.locks, [&](const sql::TableLock& held) {
+             return held.table == lock.table && held.mode >= min_mode;
+           });
   });
 }
 
@@ -60,7 +68,8 @@ bool Transaction::can_extend_load(const sql::LoadDefinition& definition) const {
 std::string Transaction::find_own_obstacle(const sql::LoadPlan& plan) const {
   for (const HeldLoad& earlier : state_.loads) {
     if (is_undone(earlier, plan)
-            ? writes_locked_table(plan.definition, earlier.definition) || writes_locked_table(earlier.definition, plan.definition)
+            ? writes_locked_table(plan.definition, earlier.definition) ||
+                  writes_locked_table(earlier.definition, plan.definition)
             : writes_locked_table(plan.definition, earlier.definition, sql::TableLockMode::kContents))
       return "an earlier large COPY of its transaction uses one of its tables";
   }
@@ -142,14 +151,9 @@ Task<> Transaction::advance_snapshot(Index index) {
   co_await replace_snapshot(std::move(replay), std::move(request));
 }
 
-Task<sql::PublishLoad> Transaction::run_load(const sql::Statement& copy, const sql::ParsedStatement& parsed,
-                                             std::shared_ptr<CopyInput> input, sql::LoadPlan plan,
-                                             node::Interrupt interrupt) {
-  Priority priority = context_.settings.get_values().priority;
-  if (const auto* text =
-          parsed.priority ? std::get_if<std::string>(&parsed.priority->get_value(copy.parameters)) : nullptr)
-    priority = parse_priority(*text);
-  SteppedLoad steps(context_, copy, priority, std::move(interrupt));
+Task<sql::PublishLoad> Transaction::run_load(SteppedLoad& steps, const sql::Statement& copy,
+                                             const sql::ParsedStatement& parsed,
+                                             std::shared_ptr<CopyInput> input, sql::LoadPlan plan) {
   if (can_extend_load(plan.definition)) {
     // If this COPY fails, only a ROLLBACK TO that undoes the previous one too can resume the block.
     std::string& step = state_.executed.back().step;
@@ -169,6 +173,49 @@ Task<sql::PublishLoad> Transaction::run_load(const sql::Statement& copy, const s
   co_return sql::PublishLoad{load.id, load.step_count, load.row_count - earlier_row_count};
 }
 
+// Returns nullopt if the COPY should be one command, which requires `fits_command`. A result with a failure
+// is an error that the client must get at once.
+Task<std::optional<sql::PublishLoad>> Transaction::try_run_load(const sql::Statement& copy,
+                                                                const sql::ParsedStatement& parsed,
+                                                                std::shared_ptr<CopyInput> input,
+                                                                bool fits_command,
+                                                                node::Interrupt interrupt) {
+  Priority priority = context_.settings.get_values().priority;
+  if (const auto* text =
+          parsed.priority ? std::get_if<std::string>(&parsed.priority->get_value(copy.parameters)) : nullptr)
+    priority = parse_priority(*text);
+  std::optional<sql::Digest> refused_digest;
+  for (Error error;;) {
+    sql::LoadPlan plan = co_await plan_load(copy);
+    const bool is_extension = can_extend_load(plan.definition);
+    if (plan.obstacle.empty()) plan.obstacle = find_own_obstacle(plan);
+    if (plan.obstacle.empty() && refused_digest == plan.definition.schema_digest)
+      plan.obstacle = error.message;
+    const bool has_obstacle = !plan.obstacle.empty() && !is_extension;
+    // The steps check a deferred unique key early, and a deferred foreign key may cost the commit a scan.
+    const bool prefers_command = plan.has_deferred_key && state_.status != TransactionStatus::kIdle;
+    if (fits_command && (has_obstacle || prefers_command)) co_return std::nullopt;
+    if (has_obstacle) throw SqlException(make_obstacle_error(plan.obstacle));
+
+    refused_digest = plan.definition.schema_digest;
+    SteppedLoad steps(context_, copy, priority, interrupt);
+    try {
+      co_return co_await run_load(steps, copy, parsed, input, std::move(plan));
+    } catch (const SqlException& exception) {
+      error = exception.get_error();
+    }
+    release_unpublished_load();
+    const bool is_refused = error.sqlstate == sqlstate::kFeatureNotSupported;
+    if (is_extension) {
+      // The rows of the previous COPY are gone, so nothing may let the block go on.
+      co_return sql::PublishLoad{.failure = is_refused ? make_obstacle_error(error.message) : error};
+    }
+    // The steps have seen a newer state than the plan: other definitions, or the first attempt of a retry.
+    if (is_refused || sql::is_final_error(error)) co_await advance_snapshot(steps.get_commit_index());
+    if (!is_refused) throw SqlException(std::move(error));
+  }
+}
+
 Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const sql::ParsedStatement& parsed,
                                                      std::shared_ptr<CopyInput> input,
                                                      node::Interrupt interrupt) {
@@ -177,38 +224,21 @@ Task<sql::Statement> Transaction::prepare_large_copy(sql::Statement copy, const 
   co_await context_.pipeline.wait_until_empty();
   const bool fits_command =
       state_.bytes + input->get_size() + kCommandSlackBytes <= get_memory_shares().max_command_bytes;
+  std::optional<sql::PublishLoad> publication;
   std::optional<sql::Step> step;
-  bool is_extension = false;
   bool is_retry = false;
   try {
-    sql::LoadPlan plan = co_await plan_load(copy);
-    const bool can_extend = can_extend_load(plan.definition);
-    if (plan.obstacle.empty()) plan.obstacle = find_own_obstacle(plan);
-    if (!plan.obstacle.empty() && !can_extend)
-      throw SqlException(sqlstate::kFeatureNotSupported, plan.obstacle);
-    // The steps check a deferred unique key early, and a deferred foreign key may cost the commit a scan.
-    const bool prefers_command = plan.has_deferred_key && state_.status != TransactionStatus::kIdle;
-    if (!fits_command || !prefers_command) {
-      is_extension = can_extend;
-      step = co_await run_load(copy, parsed, input, std::move(plan), std::move(interrupt));
-    }
+    publication = co_await try_run_load(copy, parsed, input, fits_command, std::move(interrupt));
   } catch (const SqlException& exception) {
-    release_unpublished_load();
     const Error& error = exception.get_error();
-    const bool has_obstacle = error.sqlstate == sqlstate::kFeatureNotSupported;
-    if (has_obstacle && (is_extension || !fits_command))
-      throw SqlException(make_obstacle_error(error.message));
-    if (is_extension) throw;  // The rows of the previous COPY are gone, so the block must fail.
-    if (parsed.request_id && error.sqlstate == sqlstate::kRequestIdReused) {
-      is_retry = true;
-    } else if (sql::is_final_error(error)) {
-      // A request ID records it. In the retry of a block that has committed, the statement gets 22023
-      // instead.
-      step = sql::PublishLoad{.failure = error};
-    } else if (!has_obstacle) {
-      throw;
-    }
+    is_retry = parsed.request_id && error.sqlstate == sqlstate::kRequestIdReused;
+    if (!is_statement_error(error)) throw;
+    // A request ID may record it. In the retry of a block that has committed, the statement gets 22023
+    // instead.
+    if (!is_retry) step = sql::PublishLoad{.failure = error};
   }
+  if (publication && publication->failure) throw SqlException(*publication->failure);
+  if (publication) step = *publication;
   if (is_retry && !fits_command) {
     auto compute_fingerprint = [input, details = std::get<sql::CopyDetails>(parsed.details)] {
       return input->get_size() <= limits::kMaxCommandBytes

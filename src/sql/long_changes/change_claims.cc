@@ -64,7 +64,8 @@ void check_unfinished_index(TransactionContext& context, const Error& error) {
       !context.inputs.may_reject_statement() || find_change_options(context.settings))
     return;
   for (const SteppedChange& change : list_changes(context)) {
-    if (change.request.kind == ChangeKind::kIndex && !change.failure && change.request.subject == error.constraint)
+    if (change.request.kind == ChangeKind::kIndex && !change.failure &&
+        change.request.subject == error.constraint)
       context.rows.get_load_locks().throw_index_conflict(error.constraint);
   }
 }

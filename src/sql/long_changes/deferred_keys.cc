@@ -11,7 +11,8 @@ namespace quorate::sql {
 namespace {
 
 // The tables that the load writes, and those whose parents a trigger or a REPLACE clause may remove.
-std::vector<CatalogEntry> list_affected_tables(TransactionContext& context, const LoadDefinition& definition) {
+std::vector<CatalogEntry> list_affected_tables(TransactionContext& context,
+                                               const LoadDefinition& definition) {
   std::vector<CatalogEntry> tables;
   for (const auto& [table, mode] : definition.locks) {
     if (mode < TableLockMode::kContents) continue;
@@ -21,7 +22,8 @@ std::vector<CatalogEntry> list_affected_tables(TransactionContext& context, cons
   return tables;
 }
 
-std::vector<StoredConstraint> list_deferred_foreign_keys(TransactionContext& context, const std::string& table) {
+std::vector<StoredConstraint> list_deferred_foreign_keys(TransactionContext& context,
+                                                         const std::string& table) {
   std::vector<StoredConstraint> keys = load_stored_table(context, table).constraints;
   std::erase_if(keys, [](const StoredConstraint& key) {
     return key.kind != ConstraintKind::kForeignKey || !key.is_deferred;
@@ -37,17 +39,20 @@ bool is_valid_key(TransactionContext& context, const CatalogEntry& table, const 
 
 bool can_defer_keys(TransactionContext& context, const LoadDefinition& definition) {
   return std::ranges::all_of(list_affected_tables(context, definition), [&](const CatalogEntry& table) {
-    return std::ranges::all_of(list_deferred_foreign_keys(context, table.name),
-                               [&](const StoredConstraint& key) { return is_valid_key(context, table, key); });
+    return std::ranges::all_of(
+        list_deferred_foreign_keys(context, table.name),
+        [&](const StoredConstraint& key) { return is_valid_key(context, table, key); });
   });
 }
 
 bool has_only_deferred_foreign_keys(TransactionContext& context, const std::string& table) {
-  return list_deferred_foreign_keys(context, table).size() == context.schema.get_traits(table).foreign_keys.size();
+  return list_deferred_foreign_keys(context, table).size() ==
+         context.schema.get_traits(table).foreign_keys.size();
 }
 
 void reset_deferred_violations(TransactionContext& context) {
-  context.connection.run_as_schema_edit([&] { context.connection.run_query("PRAGMA defer_foreign_keys = OFF"); });
+  context.connection.run_as_schema_edit(
+      [&] { context.connection.run_query("PRAGMA defer_foreign_keys = OFF"); });
 }
 
 void add_unchecked_tables(TransactionContext& context, const LoadDefinition& definition) {

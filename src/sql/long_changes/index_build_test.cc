@@ -8,8 +8,8 @@
 #include <random>
 
 #include "base/sqlstate.h"
-#include "sql/direct/btree_cursor.h"
 #include "dialect/lock.h"
+#include "sql/direct/btree_cursor.h"
 #include "sql/long_changes/change_store.h"
 #include "sql/long_changes/steps.h"
 #include "sqlite/sqlite_value.h"

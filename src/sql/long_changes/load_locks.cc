@@ -94,7 +94,8 @@ void LoadLocks::throw_index_conflict(const std::string& index) const {
   const bool may_wait = is_enforced_ && std::ranges::none_of(statements_, may_hold_change);
   throw NondeterministicError{
       {.sqlstate = may_wait ? kLockNotAvailable : sqlstate::kSerializationFailure,
-       .message = fmt::format("the row is a duplicate in the unique index \"{}\", which is not yet committed", index),
+       .message = fmt::format("the row is a duplicate in the unique index \"{}\", which is not yet committed",
+                              index),
        .hint = may_wait ? "" : "Retry the transaction.",
        .constraint = index}};
 }

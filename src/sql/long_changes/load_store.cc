@@ -78,7 +78,8 @@ void LoadStore::write_state(const LoadState& state) {
 
 void LoadStore::record_violations() {
   const RowObserver::Pause pause(context_.rows);
-  context_.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, x'01')", table_), {int64_t{kViolations << 32}});
+  context_.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, x'01')", table_),
+                                {int64_t{kViolations << 32}});
 }
 
 LoadStore::Chunk& LoadStore::get_chunk(RowKind kind, storage::PageNumber number) {

@@ -65,7 +65,7 @@ class StepRunner {
     const LoadDefinition& definition = step.definition;
     if (hash_locked_definitions(context_, definition.locks) != definition.schema_digest) {
       throw SqlException(sqlstate::kFeatureNotSupported,
-                         "its transaction, or a concurrent one, has created or altered a table, an enum or a "
+                         "its transaction has created or altered a table, an enum or a "
                          "sequence that it uses");
     }
     check_privileges_of_copy();
@@ -284,7 +284,8 @@ class StepRunner {
     // At the end of the command, the forks are out of sight.
     check_reported_keys(context_, /*includes_deferred=*/true);
     context_.reported_keys.clear();
-    const bool has_violations = has_deferred_violation(context_) && can_defer_keys(context_, get_definition(id));
+    const bool has_violations =
+        has_deferred_violation(context_) && can_defer_keys(context_, get_definition(id));
     if (has_violations) reset_deferred_violations(context_);
     connection.commit_transaction();
     connection.defer_transaction();
@@ -359,7 +360,10 @@ class StepRunner {
 
 StatementResult run_step(TransactionContext& context, StatementPlan& plan, const Statement& statement) {
   const TimePoint started_at = Clock::now();
-  StatementResult result = std::visit(StepRunner(context, plan, statement), decode<Step>(statement.step));
+  Decoder decoder(statement.step);
+  const auto step = decoder.read<Step>();
+  if (!decoder.is_at_end()) context.inputs.set_statement_time_us(decoder.read<int64_t>());
+  StatementResult result = std::visit(StepRunner(context, plan, statement), step);
   result.step_duration.value = Clock::now() - started_at;
   return result;
 }

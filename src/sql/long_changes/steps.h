@@ -73,7 +73,7 @@ struct BeginLoad {
   std::vector<LoadId> earlier_ids;  // Those that the client's block has published.
 };
 // Steps take effect in the order of their numbers, from 0. A repeated one does nothing, and an early one
-// fails.
+// fails. In Statement::step, the time for statement_timestamp() follows it, except in a log of release 0.4.0.
 struct LoadRows {
   LoadId id = 0;
   uint64_t step_number = 0;
