@@ -61,8 +61,9 @@ def test_view_that_a_trigger_reads_stays_until_the_commit(node):
                " BEGIN SELECT RAISE(IGNORE); END")
     with node.connect(autocommit=False) as loader, node.connect(options="-c lock_timeout=50") as other:
         copy_rows(loader)
-        with expect_sqlstate("55P03"):
-            other.execute("CREATE OR REPLACE VIEW inner_view AS SELECT 1 AS level")
+        for view in ("inner_view", "outer_view"):
+            with expect_sqlstate("55P03"):
+                other.execute(f"CREATE OR REPLACE VIEW {view} AS SELECT 1 AS level")
 
 
 @pytest.mark.parametrize("statement", [

@@ -9,7 +9,7 @@ from support.long_changes import SMALL_FLAGS
 from support.sql import receive_outcomes, send_commands
 from support.waiting import wait_until
 
-LOADED_DATA = "".join(f"{row_id}{' ' * 50_000}\t\n" for row_id in range(1, 101))
+LOADED_DATA = "".join(f"{row_id}\t{'x' * 50_000}\n" for row_id in range(1, 101))
 
 
 @pytest.fixture

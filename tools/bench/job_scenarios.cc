@@ -109,7 +109,7 @@ void play_starvation(Run& run) {
 
 // Each job queues its successor, so the backlog keeps its size, and the log its mix of commands and jobs.
 void play_backlog(Run& run) {
-  const int64_t max_job_count = run.get_options().job_count.value_or(10'000'000);
+  const int64_t max_job_count = run.get_options().job_count.value_or(1'000'000);
   SqlClient client(run.get_topology(), {run.wait_for_master()});
   client.execute("CREATE OR REPLACE PROCEDURE repeat_job() AS $$ SELECT enqueue('repeat_job'); $$");
   std::vector<const Phase*> phases;
