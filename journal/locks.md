@@ -140,7 +140,7 @@ would replay its statements n times under load, so the master keeps the last wri
 
 The commit of a holder waits in that holder's name. My first design gave it a name of its own, and then two transfers that each lock one account and update the other would have waited for the 1 s timeout.
 
-PostgreSQL waits without a limit. The interface says that a transaction takes only the locks that it asks for, so this wait has the limits of an implicit lock.
+PostgreSQL waits without a limit. The interface says that a transaction takes only the locks that it asks for, so this wait had the limits of an implicit lock. It now has them only behind an implicit lock: see `bugs/write-passes-explicit-lock.md`.
 
 A master that stalled for 2 s took the silence for that of its nodes, and ended their leases. It now subtracts its own stalls. Only a unit test shows that case: with all nodes paused for 2.5 s, six times,
 eight clients drew their numbers without an error both before and after. So the 40001 that they once got on an overloaded machine was probably a change of master, which loses the locks.

@@ -5,20 +5,41 @@
 #include <cstdint>
 #include <string>
 
+#include "base/error.h"
+
 namespace quorate::sql {
 
 // In ascending strength. An advisory lock is kShare or kUpdate.
-// Only the master uses kWrite, for a command that has waited for a row that it updates. It is kNoKeyUpdate,
+// Only the master uses the last four, for a command that has waited for a row. They are the first four,
 // except that such commands do not exclude each other.
-enum class LockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate, kWrite };
+enum class LockMode : uint8_t {
+  kKeyShare,
+  kShare,
+  kNoKeyUpdate,
+  kUpdate,
+  kKeyRead,
+  kRead,
+  kWrite,
+  kKeyWrite,
+};
 inline constexpr std::array kLockModes = {LockMode::kKeyShare, LockMode::kShare, LockMode::kNoKeyUpdate,
                                           LockMode::kUpdate};
 
+constexpr bool is_command_mode(LockMode mode) {
+  return mode > LockMode::kUpdate;
+}
+constexpr LockMode get_client_mode(LockMode mode) {
+  return kLockModes[static_cast<size_t>(mode) % kLockModes.size()];
+}
+constexpr LockMode get_command_mode(LockMode mode) {
+  return static_cast<LockMode>(static_cast<size_t>(mode) + kLockModes.size());
+}
+
 // PostgreSQL's table of conflicting row locks.
 constexpr bool are_conflicting(LockMode left, LockMode right) {
-  if (left == LockMode::kWrite || right == LockMode::kWrite)
-    return left != right && left != LockMode::kKeyShare && right != LockMode::kKeyShare;
-  return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(LockMode::kUpdate);
+  return !(is_command_mode(left) && is_command_mode(right)) &&
+         static_cast<int>(get_client_mode(left)) + static_cast<int>(get_client_mode(right)) >=
+             static_cast<int>(LockMode::kUpdate);
 }
 
 // What a statement does about a lock that another client holds. Among locking clauses, the highest applies.
@@ -50,6 +71,9 @@ struct LockKey {
   }
 };
 
+// The LockKey::value that LOCK TABLE locks.
+inline constexpr int64_t kTableLockKey = 0;
+
 struct Lock {
   LockKey key;
   LockMode mode = LockMode::kUpdate;
@@ -70,6 +94,17 @@ struct KeyChange {
 
 inline constexpr const char* kDeadlockDetected = "40P01";
 inline constexpr const char* kLockNotAvailable = "55P03";
+
+inline Error make_deadlock_error() {
+  return {.sqlstate = kDeadlockDetected,
+          .message = "deadlock detected",
+          .detail = "The lock's holder waits for a lock of this connection.",
+          .hint = "Retry the transaction, and take locks in one order."};
+}
+
+inline Error make_lock_timeout_error() {
+  return {kLockNotAvailable, "canceling statement due to lock timeout"};
+}
 
 // Of one connection, and of the cluster.
 inline constexpr size_t kMaxConnectionLockCount = 100'000;

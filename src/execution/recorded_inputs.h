@@ -59,13 +59,13 @@ class RecordingEnvironment final : public EntryEnvironment {
   void allow_adopted_reads(Replica& replica) { replica_ = &replica; }
 
   // The execution then appends the first rows that it updates or deletes to `rows`.
-  void list_updated_rows(std::vector<sql::Lock>& rows) { updated_rows_ = &rows; }
+  void list_updated_rows(sql::UpdatedRows& rows) { updated_rows_ = &rows; }
   // The keys of a small sequence then leave its counter alone, so that an attempt that fails validation
   // wastes none. The caller must pass `ranges` to RecordState::try_claim_values before it installs the
   // attempt.
   void allow_unclaimed_draws(std::vector<UnclaimedValues>& ranges) { unclaimed_values_ = &ranges; }
 
-  std::vector<sql::Lock>* find_updated_rows() override { return updated_rows_; }
+  sql::UpdatedRows* find_updated_rows() override { return updated_rows_; }
   int64_t draw_key(std::string_view name, sql::KeyDraw draw) override;
   bool is_first_execution() const override { return true; }
   bool try_adopt_reads(const sql::PageReadSet& read_set) override;
@@ -91,7 +91,7 @@ class RecordingEnvironment final : public EntryEnvironment {
 
   RecordState& records_;
   Replica* replica_ = nullptr;
-  std::vector<sql::Lock>* updated_rows_ = nullptr;
+  sql::UpdatedRows* updated_rows_ = nullptr;
   std::vector<UnclaimedValues>* unclaimed_values_ = nullptr;
   std::optional<uint64_t> layout_id_;
   ReusableInputs& reusable_inputs_;

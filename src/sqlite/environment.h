@@ -10,6 +10,7 @@
 namespace quorate::sql {
 
 class LockProbe;
+class UpdatedRows;
 struct ClusterActivity;
 struct CurrentPrivileges;
 struct SessionActivity;
@@ -58,8 +59,8 @@ class Environment {
 
   // Null unless the running statement is on its client's node, and may take locks.
   virtual LockProbe* find_lock_probe() { return nullptr; }
-  // Unless it is null, the executor appends the first rows that the transaction updates.
-  virtual std::vector<Lock>* find_updated_rows() { return nullptr; }
+  // Unless it is null, the executor reports the transaction's rows to it.
+  virtual UpdatedRows* find_updated_rows() { return nullptr; }
 
   // Null except on a client's node. The result lasts as long as the statement. Both wait for other nodes.
   virtual const ClusterActivity* find_activity() { return nullptr; }

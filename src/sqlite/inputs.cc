@@ -14,6 +14,13 @@ namespace {
 // preceding draw.
 constexpr char kChoicePrefix = '=';
 
+// Starts the name of a sequence value that holds a text. Its own name and a space follow, and then the text.
+constexpr std::string_view kTextPrefix = "~t";
+
+std::string make_text_prefix(std::string_view name) {
+  return std::string(kTextPrefix).append(name).append(" ");
+}
+
 std::string make_choice_name(std::string_view key) {
   return std::string(1, kChoicePrefix).append(key);
 }
@@ -36,7 +43,7 @@ void Inputs::record_statement(Expectation& expectation) {
 }
 
 void Inputs::replay_statement(const Expectation& expectation) {
-  is_replaying_ = true;
+  replayed_ = &expectation;
   if (expectation.time_us) time_us_ = expectation.time_us;
   statement_time_us_ = expectation.statement_time_us;
   if (expectation.random_seed) statement_generator_.emplace(*expectation.random_seed);
@@ -49,7 +56,7 @@ void Inputs::replay_statement(const Expectation& expectation) {
 
 void Inputs::end_statement() {
   recording_ = nullptr;
-  is_replaying_ = false;
+  replayed_ = nullptr;
   statement_time_us_.reset();
   statement_generator_.reset();
   clock_call_count_ = 0;
@@ -67,7 +74,7 @@ int64_t Inputs::get_statement_time_us() {
     // The master runs a statement that came with its block's COMMIT at its own time.
     const int64_t transaction_time_us = get_time_us();
     statement_time_us_ =
-        is_replaying_ ? transaction_time_us : std::max(transaction_time_us, get_local_time_us());
+        is_replaying() ? transaction_time_us : std::max(transaction_time_us, get_local_time_us());
   }
   if (recording_) recording_->statement_time_us = statement_time_us_;
   return *statement_time_us_;
@@ -118,6 +125,23 @@ void Inputs::record_value(SequenceValue value) {
   recording_->sequence_values.push_back(std::move(value));
 }
 
+void Inputs::record_text(std::string_view name, std::string_view text) {
+  record_value({make_text_prefix(name).append(text)});
+}
+
+std::optional<std::string_view> Inputs::find_text(std::string_view name) const {
+  const std::string prefix = make_text_prefix(name);
+  for (const SequenceValue& entry : (recording_ != nullptr ? recording_ : replayed_)->sequence_values) {
+    if (entry.sequence_name.starts_with(prefix))
+      return std::string_view(entry.sequence_name).substr(prefix.size());
+  }
+  return std::nullopt;
+}
+
+bool Inputs::is_text(const SequenceValue& value) {
+  return value.sequence_name.starts_with(kTextPrefix);
+}
+
 void Inputs::record_choice(std::string_view key, Choice choice) {
   if (recording_) record_value({make_choice_name(key), choice.is_drawn ? -choice.value : choice.value});
 }
@@ -149,7 +173,7 @@ std::optional<int64_t> Inputs::take_replayed_value(std::string_view name) {
 }
 
 bool Inputs::try_begin_stream(size_t batch_bytes) {
-  if (is_replaying_) return true;
+  if (is_replaying()) return true;
   return (recording_ == nullptr || recording_->sequence_values.empty()) &&
          environment_->try_begin_stream(batch_bytes);
 }

@@ -23,7 +23,7 @@ class Inputs {
   void replay_statement(const Expectation& expectation);
   void end_statement();
   bool is_recording() const { return recording_ != nullptr; }
-  bool is_replaying() const { return is_replaying_; }
+  bool is_replaying() const { return replayed_ != nullptr; }
 
   // Constant within a transaction.
   int64_t get_time_us();
@@ -47,12 +47,17 @@ class Inputs {
   void record_value(SequenceValue value);
   // In a replay, returns the next such value of that `name`.
   std::optional<int64_t> take_replayed_value(std::string_view name);
+  // The same pair for an answer that is text, and constant within a statement. The second also finds what the
+  // recorded statement has added.
+  void record_text(std::string_view name, std::string_view text);
+  std::optional<std::string_view> find_text(std::string_view name) const;
+  static bool is_text(const SequenceValue& value);
   const ClusterActivity* find_activity() { return environment_->find_activity(); }
   bool signal_session(const SessionActivity& session, bool terminates) {
     return environment_->signal_session(session, terminates);
   }
   LockProbe* find_lock_probe() const { return environment_->find_lock_probe(); }
-  std::vector<Lock>* find_updated_rows() const { return environment_->find_updated_rows(); }
+  UpdatedRows* find_updated_rows() const { return environment_->find_updated_rows(); }
   // Of the Environment's methods whose answers the master logs.
   uint64_t get_call_count() const { return call_count_; }
 
@@ -92,7 +97,7 @@ class Inputs {
   std::optional<RandomGenerator> transaction_generator_;
 
   Expectation* recording_ = nullptr;
-  bool is_replaying_ = false;
+  const Expectation* replayed_ = nullptr;
   std::optional<int64_t> statement_time_us_;
   std::optional<RandomGenerator> statement_generator_;
   // By sequence, last value first. A replay may draw from a sequence more or less often than the

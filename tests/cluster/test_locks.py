@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import threading
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -111,7 +112,7 @@ def test_lock_follows_a_renamed_table(connection, other, rows):
 def test_lock_follows_a_changed_key(connection, other, unique_name, definition):
     connection.execute(f"CREATE TABLE {unique_name} {definition}")
     connection.execute(f"INSERT INTO {unique_name} VALUES (1, 'a'), (2, 'a')")
-    connection.execute(f"BEGIN; SELECT * FROM {unique_name} WHERE id = 1 FOR UPDATE")
+    connection.execute(f"BEGIN; DELETE FROM {unique_name} WHERE id = 1")  # Writes pass its implicit lock.
     for free_id in (12, 22):
         other.execute(f"UPDATE {unique_name} SET id = id + 10")
         assert list_free_ids(other, unique_name) == [free_id]
@@ -350,8 +351,8 @@ def test_command_skips_a_locked_row_and_records_its_result(connection, other, ro
     assert list_free_ids(connection, rows) == [2, 3]
 
 
-def test_write_that_asks_for_no_lock_outlasts_an_idle_holder(connection, other, rows):
-    other.execute(f"BEGIN; SELECT value FROM {rows} WHERE id = 1 FOR UPDATE")
+def test_write_that_asks_for_no_lock_outlasts_an_implicit_lock(connection, other, rows):
+    other.execute(f"BEGIN; UPDATE {rows} SET value = value || '+' WHERE id = 1 RETURNING value")
     connection.execute(f"UPDATE {rows} SET value = 'a' WHERE id = 1")
     with connection.transaction():
         connection.execute(f"UPDATE {rows} SET value = value || 'b' WHERE id = 1 RETURNING value")
@@ -361,12 +362,14 @@ def test_write_that_asks_for_no_lock_outlasts_an_idle_holder(connection, other, 
     assert fetch_value(connection, f"SELECT value FROM {rows} WHERE id = 1 FOR UPDATE NOWAIT") == "ab"
 
 
-def test_holders_that_update_the_rows_of_each_other_both_commit(connection, other, pool, rows):
+def test_holders_that_update_the_rows_of_each_other_have_a_deadlock(connection, other, pool, rows):
     for client, own_id, other_id in ((connection, 1, 2), (other, 2, 1)):
         client.execute(f"BEGIN; SELECT id FROM {rows} WHERE id = {own_id} FOR UPDATE")
         client.execute(f"UPDATE {rows} SET value = value || '+' WHERE id = {other_id}")
-    list(pool.map(lambda client: client.execute("COMMIT"), [connection, other]))
-    assert connection.execute(f"SELECT value FROM {rows} WHERE id < 3").fetchall() == [("new+",)] * 2
+    commits = [pool.submit(client.execute, "COMMIT") for client in (connection, other)]
+    errors = [commit.exception() for commit in commits]
+    assert sorted(error.sqlstate if error else "" for error in errors) == ["", "40P01"]
+    assert fetch_value(connection, f"SELECT count(*) FROM {rows} WHERE value = 'new+'") == 1
     assert list_free_ids(connection, rows) == [1, 2, 3]
 
 
@@ -596,7 +599,7 @@ def test_batch_that_loses_its_locks_in_a_failover_starts_again(three_sites, pool
 
 def test_writes_that_wait_for_a_lock_commit_once_after_a_failover(three_sites, pool):
     def hold_row(client):
-        """Takes the lock again and again, since one holder stops a write only for a second."""
+        """Takes the lock again and again, so that writes both wait and commit."""
         while not is_stopping.is_set():
             with contextlib.suppress(psycopg.errors.SerializationFailure), client.transaction():
                 client.execute("SELECT * FROM t FOR UPDATE")
@@ -647,3 +650,21 @@ def test_lost_session_lock_is_not_confirmed(three_sites, pool, earlier_statement
         three_sites.control("heal")
         with pytest.raises(psycopg.OperationalError):
             outcome.result()
+
+
+def test_paused_non_voter_loses_its_locks_as_soon_as_a_voter(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1+1", "--preferred-master-site", "a")
+    master = cluster.wait_for_master_in("a")
+    with (cluster.get_node("c2").connect() as first, cluster.get_node("c1").connect() as second,
+          master.connect() as waiter):
+        first.execute("SELECT pg_advisory_lock(1)")
+        time.sleep(2.5)  # Until then, the master may have had no answer to a ping.
+        cluster.control("pause c2")
+        time.sleep(0.5)
+        second.execute("SELECT pg_advisory_lock(2)")
+        cluster.control("pause c1")
+        waiter.execute("SELECT pg_advisory_lock(2)")
+        is_free = fetch_value(waiter, "SELECT pg_try_advisory_lock(1)")
+        cluster.control("resume c1")
+        cluster.control("resume c2")
+    assert is_free

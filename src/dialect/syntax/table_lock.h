@@ -1,5 +1,4 @@
-// LOCK TABLE takes a row lock on a key that stands for the whole table, so such statements exclude only each
-// other.
+// LOCK TABLE takes a row lock on a key that stands for the whole table: kTableLockKey.
 #pragma once
 
 #include <optional>
@@ -10,8 +9,6 @@
 namespace quorate::sql {
 
 inline constexpr std::string_view kLockTableVerb = "LOCK TABLE";
-// LockKey::value. That of a row is a hash.
-inline constexpr int64_t kTableLockKey = 0;
 
 struct LockStatement {
   std::vector<TokenRange> name_ranges;

@@ -8,7 +8,7 @@
 
 #include "base/adaptive_mutex.h"
 #include "base/mailbox.h"
-#include "dialect/lock.h"
+#include "dialect/updated_rows.h"
 #include "execution/scheduler/task.h"
 
 namespace quorate::execution {
@@ -18,7 +18,8 @@ struct RowWait {
   CommandId id;
   LockOwner owner;  // See Task::lock_client_id.
   std::vector<sql::Lock> rows;
-  TimePoint end_time;
+  TimePoint implicit_end_time;     // Of its waits for implicit locks.
+  uint32_t timeout_ms = 0;         // Of each wait, or 0.
   std::weak_ptr<LockToken> token;  // It expires once the task has its log entry.
   bool changes_schema = false;     // So it may end a load or a stepped change, for which the holders wait.
 };
@@ -28,20 +29,32 @@ struct RowWait {
 // which it does from a grant until it has been idle for a while. Thread-safe.
 class LockedRows {
  public:
-  // These are for the workers. Calls of the last three must not overlap, and each that returns true must be
+  // Those of one row in one mode.
+  struct Holders {
+    std::optional<LockOwner> sole_holder;   // Its own writes do not wait.
+    TimePoint end_time = TimePoint::min();  // Writes wait until then. It is the maximum for an explicit lock.
+  };
+  using LockedRow = std::array<Holders, sql::kLockModes.size()>;
+
+  // As the time of a write, it makes that pass all implicit locks.
+  static constexpr TimePoint kAfterImplicitLocks = TimePoint::max() - Duration(1);
+
+  // These are for the workers. Calls that record a write must not overlap, and each that succeeds must be
   // followed by the installation of `index`.
   bool is_tracking() const { return untracked_index_.load(std::memory_order_relaxed) == kTracking; }
   // For an execution that has not listed its rows. Returns false if it should have.
   bool try_record_untracked_write(Index index);
-  // Returns false if another owner has locked one of `rows`.
-  bool try_record_write(std::span<const sql::Lock> rows, LockOwner owner, Index index, TimePoint now);
-  // For an execution that neither waits nor runs again. Without `rows`, it may have written any row.
-  void record_write(const std::vector<sql::Lock>* rows, Index index);
+  // Whether another owner has a conflicting explicit lock.
+  bool is_locked(const sql::RowAccess& row, LockOwner owner);
+  // Records the write, or else returns those of `rows` on which another owner has a conflicting lock.
+  std::vector<sql::RowAccess> try_record_write(std::span<const sql::RowAccess> rows, LockOwner owner,
+                                               Index index, TimePoint now);
+  // For an execution that may have written any row. Returns false if there is an explicit lock.
+  bool try_record_unlisted_write(Index index, bool passes_explicit_locks);
   void push_wait(RowWait wait) { waits_.push(std::move(wait)); }
 
-  // These are for the lock table. Until `end_time`, the writes of the row wait, except those of
-  // `sole_holder`. Returns an index that is at least that of the row's last write.
-  Index lock_row(const sql::LockKey& key, std::optional<LockOwner> sole_holder, TimePoint end_time);
+  // These are for the lock table. Returns an index that is at least that of the row's last write.
+  Index lock_row(const sql::LockKey& key, const LockedRow& row);
   void unlock_row(const sql::LockKey& key);
   // Also unlocks all rows.
   void stop_tracking();
@@ -54,19 +67,18 @@ class LockedRows {
   static constexpr size_t kWriteIndexCount = 65'536;
 
   using RowId = std::pair<int64_t, int64_t>;
-  struct LockedRow {
-    std::optional<LockOwner> sole_holder;
-    TimePoint end_time;
-  };
 
   static RowId get_row_id(const sql::LockKey& key) { return {key.table_oid, key.value}; }
-  Index& get_write_index(const sql::LockKey& key);
+  static bool has_explicit_lock(const LockedRow& row);
+  bool has_conflict(const sql::RowAccess& row, LockOwner owner, TimePoint now) const;
+  Index& get_write_index(RowId row);
 
   // That of the last write, or kTracking. So a write either precedes the start of tracking, or notices it.
   std::atomic<uint64_t> untracked_index_ = 0;
 
-  AdaptiveMutex mutex_;  // Guards the next three.
+  AdaptiveMutex mutex_;  // Guards the next four.
   absl::flat_hash_map<RowId, LockedRow> rows_;
+  size_t explicit_row_count_ = 0;
   std::vector<Index> write_indexes_;  // By the hash of a row. A collision only causes a newer snapshot.
   Index min_write_index_;             // Covers the writes whose rows are unknown.
 

@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "dialect/updated_rows.h"
 #include "execution/scheduler/task_scheduler.h"
 #include "execution/work_group.h"
 
@@ -24,7 +25,7 @@ struct ExecutedAttempt {
   std::optional<Attempt> attempt;
   std::string inputs;
   ReusableInputs reusable_inputs;
-  std::optional<std::vector<sql::Lock>> updated_rows;  // While LockedRows::is_tracking.
+  std::optional<sql::UpdatedRows> updated_rows;  // While LockedRows::is_tracking.
   std::vector<UnclaimedValues> unclaimed_values;
   TimePoint started_at;
   TimePoint finished_at;

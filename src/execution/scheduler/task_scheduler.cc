@@ -322,6 +322,7 @@ void TaskScheduler::abandon_task(Run& run) {
 
 void TaskScheduler::park_lock_waiter(Run& run) {
   end_run(run);
+  run.task.long_task.reset();
   queue_.park(run.lane);
   lock_waiters_.emplace(run.task.id, &run.lane);
 }

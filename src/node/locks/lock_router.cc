@@ -52,15 +52,19 @@ LockServer* LockRouter::find_server(Term term) {
     return nullptr;
   if (!server_ || server_term_ != term) {
     server_term_ = term;
-    server_.emplace(
-        LockServer::Host{
-            .send_replies = std::bind_front(&LockRouter::send_replies, this),
-            .get_installed_index = [this] { return engine_.get_replica().get_installed_index(); },
-            .is_reachable = [this](NodeId node) { return node == self_ || core_->get_round_trip(node); },
-            .resume_writes = std::bind_front(&LockRouter::resume_writes, this)},
-        engine_.get_locked_rows(),
-        // It may not have executed the log that it has inherited.
-        std::max(engine_.get_replica().get_installed_index(), core_->get_flushed_index()));
+    server_.emplace(LockServer::Host{
+                        .send_replies = std::bind_front(&LockRouter::send_replies, this),
+                        .get_installed_index = [this] { return engine_.get_replica().get_installed_index(); },
+                        // A non-voter's pings can be too rare to show a silence of kLockLeaseTimeout.
+                        .is_reachable =
+                            [this](NodeId node) {
+                              return node == self_ ||
+                                     (core_->get_membership().has_voter(node) && core_->get_round_trip(node));
+                            },
+                        .resume_writes = std::bind_front(&LockRouter::resume_writes, this)},
+                    engine_.get_locked_rows(),
+                    // It may not have executed the log that it has inherited.
+                    std::max(engine_.get_replica().get_installed_index(), core_->get_flushed_index()));
   }
   return &*server_;
 }

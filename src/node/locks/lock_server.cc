@@ -49,24 +49,24 @@ bool LockServer::admit_write(execution::Task& task, LockFence fence) {
   return true;
 }
 
-// The write queues up like an implicit lock. That of a holder does so in its name, to reveal deadlocks.
+// The write of a holder queues up in that holder's name, to reveal deadlocks.
 void LockServer::start_row_wait(execution::RowWait wait, TimePoint now) {
-  if (wait.token.expired()) return;
+  const std::shared_ptr<execution::LockToken> token = wait.token.lock();
+  if (!token) return;
   const uint64_t wait_id = ++last_row_wait_id_;
-  const LockOwner owner = wait.owner.client_id != 0 ? wait.owner : LockOwner{.connection_id = wait_id};
-  for (sql::Lock& row : wait.rows) row.mode = sql::LockMode::kWrite;
+  if (token->first_wait_id == 0) token->first_wait_id = wait_id;
+  const LockOwner owner =
+      wait.owner.client_id != 0 ? wait.owner : LockOwner{.connection_id = token->first_wait_id};
   Writer& writer = writers_[owner];
-  writer.tokens.push_back(std::move(wait.token));
+  writer.tokens.push_back(token);
   writer.operations.push_back({.operation = ReleaseLocks{.locks = wait.rows}});
-  waiting_writes_[wait_id] = wait.id;
-  const int64_t timeout_ms =
-      std::clamp<int64_t>((wait.end_time - now) / std::chrono::milliseconds(1), 1, INT32_MAX);
   table_.acquire(owner, wait_id,
                  {.locks = std::move(wait.rows),
                   .wait = sql::LockWait::kImplicit,
-                  .timeout_ms = static_cast<uint64_t>(timeout_ms),
+                  .timeout_ms = wait.timeout_ms,
                   .holds_load = wait.changes_schema},
-                 now);
+                 now, wait.implicit_end_time);
+  waiting_writes_[wait_id] = {.id = wait.id, .token = token};
 }
 
 void LockServer::poll(TimePoint now) {
@@ -88,7 +88,7 @@ void LockServer::poll(TimePoint now) {
 std::vector<sql::LockActivity> LockServer::list_locks() const {
   std::vector<sql::LockActivity> rows;
   for (LockTable::Row& row : table_.list_locks()) {
-    if (row.lock.mode == sql::LockMode::kWrite) row.lock.mode = sql::LockMode::kNoKeyUpdate;
+    row.lock.mode = sql::get_client_mode(row.lock.mode);
     for (const auto& [node, client] : clients_) {
       if (client.id == row.owner.client_id)
         rows.push_back({node, row.owner.connection_id, row.lock, row.is_granted});
@@ -157,7 +157,14 @@ void LockServer::send_results() {
   std::vector<execution::CommandId> resumed_ids;
   for (LockTable::Reply& reply : table_.take_replies()) {
     if (reply.is_for_write) {
-      resumed_ids.push_back(waiting_writes_.extract(reply.request_id).mapped());
+      using enum execution::LockToken::WaitFailure;
+      const execution::RowWait wait = std::move(waiting_writes_.extract(reply.request_id).mapped());
+      const LockStatus status = reply.result.status;
+      if (const std::shared_ptr<execution::LockToken> token = wait.token.lock())
+        token->wait_failure = status == LockStatus::kTimeout    ? kTimeout
+                              : status == LockStatus::kDeadlock ? kDeadlock
+                                                                : kNone;
+      resumed_ids.push_back(wait.id);
     } else {
       add_result(reply.owner, {reply.request_id, std::move(reply.result)});
     }

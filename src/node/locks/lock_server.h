@@ -71,7 +71,7 @@ class LockServer {
   uint64_t last_client_id_ = 0;
   std::map<LockOwner, Writer> writers_;
   uint64_t last_row_wait_id_ = 0;
-  absl::flat_hash_map<uint64_t, execution::CommandId> waiting_writes_;  // By that ID.
+  absl::flat_hash_map<uint64_t, execution::RowWait> waiting_writes_;  // By that ID.
   TimePoint polled_at_;
   TimePoint next_expiry_at_;
 };

@@ -20,13 +20,16 @@ LockTable::LockTable(execution::LockedRows& locked_rows, Index first_index, size
       max_lock_count_(max_lock_count),
       release_indexes_(kReleaseIndexCount, first_index) {}
 
-void LockTable::acquire(LockOwner owner_id, uint64_t request_id, AcquireLocks request, TimePoint now) {
+void LockTable::acquire(LockOwner owner_id, uint64_t request_id, AcquireLocks request, TimePoint now,
+                        TimePoint implicit_end_time) {
   release(owner_id, {}, Index(), now);  // Ends a wait that its client has abandoned.
   Owner& owner = owners_.try_emplace(owner_id, Owner{.id = owner_id}).first->second;
   const size_t lock_count = request.locks.size();
   const LockWait wait = request.wait;
   owner.request = {request_id, std::move(request), {.states = std::vector(lock_count, LockState::kUntried)}};
-  if (entries_.size() + lock_count > max_lock_count_) return finish_request(owner, LockStatus::kTableFull);
+  owner.request->implicit_end_time = implicit_end_time;
+  if (entries_.size() + lock_count > max_lock_count_ && !owner.request->is_for_write())
+    return finish_request(owner, LockStatus::kTableFull);
   if (wait != LockWait::kWait && wait != LockWait::kImplicit) return try_groups(owner, now);
   resumable_owners_.push_back(&owner);
   resume_requests(now);
@@ -98,18 +101,36 @@ void LockTable::follow_key_change(const sql::KeyChange& change, Index index, Tim
   resume_requests(now);
 }
 
-bool LockTable::Request::has_timed_out(TimePoint now) const {
-  return (is_implicit() && now - awaited->second.granted_at >= kImplicitWaitTimeout) ||
-         (operation.timeout_ms != 0 &&
-          now - wait_started_at >= std::chrono::milliseconds(operation.timeout_ms));
+bool LockTable::can_go_on_without_lock(const Owner& waiter) {
+  const Request& request = *waiter.request;
+  if (!request.is_for_write()) return request.is_implicit();
+  return std::ranges::none_of(request.awaited->second.holders, [&](const Holder& holder) {
+    return holder.is_explicit && holder.owner != &waiter &&
+           sql::are_conflicting(holder.mode, request.get_next_mode());
+  });
+}
+
+bool LockTable::has_timed_out(const Owner& waiter, TimePoint now) {
+  const Request& request = *waiter.request;
+  const std::chrono::milliseconds timeout(request.operation.timeout_ms);
+  if (timeout.count() != 0 && now - request.wait_started_at >= timeout) return true;
+  return (now - request.awaited->second.granted_at >= kImplicitWaitTimeout ||
+          now >= request.implicit_end_time) &&
+         can_go_on_without_lock(waiter);
+}
+
+// May destroy `owner`.
+void LockTable::fail_wait(Owner& owner, LockStatus status, TimePoint now) {
+  if (can_go_on_without_lock(owner)) status = LockStatus::kDone;
+  Slot& slot = end_wait(owner);
+  finish_request(owner, status);
+  serve_waiters(slot, now);
 }
 
 void LockTable::expire_waits(TimePoint now) {
   for (Owner* owner : std::vector(timed_waiters_.begin(), timed_waiters_.end())) {
-    if (!timed_waiters_.contains(owner) || !owner->request->has_timed_out(now)) continue;
-    Slot& slot = end_wait(*owner);
-    finish_request(*owner, LockStatus::kTimeout);
-    serve_waiters(slot, now);
+    if (timed_waiters_.contains(owner) && has_timed_out(*owner, now))
+      fail_wait(*owner, LockStatus::kTimeout, now);
   }
   resume_requests(now);
   if (locked_row_count_ == 0 && now >= tracking_end_time_) locked_rows_.stop_tracking();
@@ -162,18 +183,19 @@ Index& LockTable::get_release_index(const sql::LockKey& key) {
 Index LockTable::publish_holders(Slot& slot) {
   auto& [key, entry] = slot;
   if (key.kind != sql::LockKind::kRow) return {};
-  std::optional<LockOwner> sole_holder;
+  execution::LockedRows::LockedRow row;
   bool stops_writes = false;
   for (const Holder& holder : entry.holders) {
-    if (!sql::are_conflicting(holder.mode, LockMode::kWrite)) continue;
-    if (!std::exchange(stops_writes, true)) sole_holder = holder.owner->id;
-    if (sole_holder == holder.owner->id) continue;
-    sole_holder.reset();
-    break;
+    if (sql::is_command_mode(holder.mode)) continue;
+    stops_writes = true;
+    auto& [sole_holder, end_time] = row.at(static_cast<size_t>(holder.mode));
+    sole_holder = end_time == TimePoint::min() ? std::optional(holder.owner->id) : std::nullopt;
+    end_time =
+        std::max(end_time, holder.is_explicit ? TimePoint::max() : entry.granted_at + kImplicitWaitTimeout);
   }
   const bool has_stopped_writes = std::exchange(entry.stops_writes, stops_writes);
   locked_row_count_ = locked_row_count_ + size_t{stops_writes} - size_t{has_stopped_writes};
-  if (stops_writes) return locked_rows_.lock_row(key, sole_holder, entry.granted_at + kImplicitWaitTimeout);
+  if (stops_writes) return locked_rows_.lock_row(key, row);
   if (has_stopped_writes) locked_rows_.unlock_row(key);
   return {};
 }
@@ -185,8 +207,10 @@ void LockTable::grant(Owner& owner, size_t lock_index, TimePoint now) {
   const auto is_same = [&](const Holder& holder) {
     return holder.owner == &owner && holder.mode == lock.mode;
   };
-  if (owner.held.insert(&slot).second || std::ranges::none_of(slot.second.holders, is_same))
-    slot.second.holders.push_back({&owner, lock.mode});
+  auto& holders = slot.second.holders;
+  const auto same = owner.held.insert(&slot).second ? holders.end() : std::ranges::find_if(holders, is_same);
+  (same == holders.end() ? holders.emplace_back(Holder{&owner, lock.mode}) : *same).is_explicit |=
+      !request.is_implicit();
   slot.second.granted_at = now;
   request.result.states[lock_index] = LockState::kGranted;
   request.result.release_index =
@@ -255,7 +279,8 @@ LockTable::Slot& LockTable::end_wait(Owner& owner) {
 // An implicit request never fails. It goes on without its remaining locks.
 void LockTable::finish_request(Owner& owner, LockStatus status) {
   LockResult& result = owner.request->result;
-  if (owner.request->is_implicit() && status != LockStatus::kCancelled) {
+  if (owner.request->is_implicit() && status != LockStatus::kCancelled &&
+      (status == LockStatus::kDone || !owner.request->is_for_write())) {
     std::ranges::replace(result.states, LockState::kUntried, LockState::kRefused);
   } else {
     result.status = status;
@@ -363,9 +388,7 @@ void LockTable::resolve_load_deadlock(std::span<const LockOwner> load_waiters, T
   };
   for (auto& [id, owner] : owners_) {
     if (!owner.request || !owner.request->operation.holds_load || !waits_for_load_waiter(owner)) continue;
-    Slot& slot = end_wait(owner);
-    finish_request(owner, LockStatus::kDeadlock);
-    serve_waiters(slot, now);
+    fail_wait(owner, LockStatus::kDeadlock, now);
     return resume_requests(now);
   }
 }
@@ -383,13 +406,19 @@ void LockTable::resolve_deadlocks(Owner& owner, TimePoint now) {
       grant_awaited_lock(**queued, now);
       continue;
     }
-    const auto implicit =
-        std::ranges::find_if(cycle, [](const Owner* waiter) { return waiter->request->is_implicit(); });
-    Owner& victim = implicit != cycle.end() ? **implicit : owner;
+    auto harmless =
+        std::ranges::find_if(cycle, [](const Owner* waiter) { return can_go_on_without_lock(*waiter); });
+    // A write whose client holds no lock gives up its positions in the queues, and waits anew.
+    const bool restarts_write = harmless == cycle.end();
+    if (restarts_write)
+      harmless = std::ranges::find_if(cycle, [](const Owner* waiter) { return waiter->id.client_id == 0; });
+    Owner& victim = harmless != cycle.end() ? **harmless : owner;
     const bool is_own_request = &victim == &owner;
-    Slot& slot = end_wait(victim);
-    finish_request(victim, LockStatus::kDeadlock);
-    serve_waiters(slot, now);
+    if (restarts_write && harmless != cycle.end()) {
+      for (Slot* slot : std::vector(victim.held.begin(), victim.held.end()))
+        remove_holder(victim, *slot, std::nullopt, Index(), now);
+    }
+    fail_wait(victim, harmless != cycle.end() ? LockStatus::kDone : LockStatus::kDeadlock, now);
     if (is_own_request) return;
   }
 }

@@ -28,7 +28,7 @@ class LockTable {
     LockOwner owner;
     uint64_t request_id = 0;
     LockResult result;
-    bool is_for_write = false;  // Its locks have LockMode::kWrite.
+    bool is_for_write = false;  // Its locks have the modes of a command.
   };
 
   struct Row {
@@ -43,8 +43,10 @@ class LockTable {
   LockTable(const LockTable&) = delete;
   ~LockTable() { locked_rows_.stop_tracking(); }
 
-  // Leads to exactly one Reply. After an error, the locks that it has granted stay granted.
-  void acquire(LockOwner owner, uint64_t request_id, AcquireLocks request, TimePoint now);
+  // Leads to exactly one Reply. After an error, the locks that it has granted stay granted. A request with
+  // the modes of a command is implicit, except that it never passes an explicit lock.
+  void acquire(LockOwner owner, uint64_t request_id, AcquireLocks request, TimePoint now,
+               TimePoint implicit_end_time = TimePoint::max());
   // `index` is at least that of the owner's last write.
   void release(LockOwner owner, const ReleaseLocks& request, Index index, TimePoint now);
   // The entry at or below `index` has changed a row's key. Its holders now also hold the new key.
@@ -70,6 +72,7 @@ class LockTable {
   struct Holder {
     Owner* owner = nullptr;
     sql::LockMode mode{};
+    bool is_explicit = false;
   };
   struct Entry {
     absl::InlinedVector<Holder, 1> holders;
@@ -86,13 +89,13 @@ class LockTable {
     size_t next_index = 0;  // In `operation.locks`.
     Slot* awaited = nullptr;
     TimePoint wait_started_at;
+    TimePoint implicit_end_time;
     std::list<Owner*>::iterator position;  // Among the waiters of `awaited`.
 
     bool is_implicit() const { return operation.wait == sql::LockWait::kImplicit; }
     bool is_for_write() const {
-      return !operation.locks.empty() && operation.locks.front().mode == sql::LockMode::kWrite;
+      return !operation.locks.empty() && sql::is_command_mode(operation.locks.front().mode);
     }
-    bool has_timed_out(TimePoint now) const;
     sql::LockMode get_next_mode() const { return operation.locks[next_index].mode; }
   };
   struct Owner {
@@ -104,6 +107,9 @@ class LockTable {
   };
 
   static bool has_conflicting_holder(const Entry& entry, const Owner& owner, sql::LockMode mode);
+  static bool can_go_on_without_lock(const Owner& waiter);
+  static bool has_timed_out(const Owner& waiter, TimePoint now);
+  void fail_wait(Owner& owner, LockStatus status, TimePoint now);
   bool can_grant_at_once(Owner& owner, const sql::Lock& lock);
   Index& get_release_index(const sql::LockKey& key);
   Index publish_holders(Slot& slot);

@@ -33,7 +33,8 @@ class LockTableTest : public testing::Test {
     return format_replies();
   }
   bool try_write(uint64_t owner, int64_t value, Index index) {
-    return locked_rows_.try_record_write(std::array{make_lock(value)}, {1, owner}, index, now_);
+    return locked_rows_.try_record_write(std::array{sql::RowAccess{.value = value}}, {1, owner}, index, now_)
+        .empty();
   }
   std::string advance_time(Duration duration) {
     table_.expire_waits(now_ += duration);
@@ -141,7 +142,7 @@ TEST_F(LockTableTest, WaitingWritesPassTogetherBetweenHolders) {
   EXPECT_EQ(release_all(4), "5:granted");
 }
 
-TEST_F(LockTableTest, LockStopsTheWritesOfOthersUntilItsTimeout) {
+TEST_F(LockTableTest, OnlyImplicitLockStopsTheWritesOfOthersUntilItsTimeout) {
   lock(1, 7, LockMode::kShare);
   lock(1, 8, LockMode::kKeyShare);
   EXPECT_TRUE(try_write(1, 7, Index{1}));
@@ -151,8 +152,11 @@ TEST_F(LockTableTest, LockStopsTheWritesOfOthersUntilItsTimeout) {
   EXPECT_FALSE(try_write(1, 7, Index{3}));
   release_all(2);
   EXPECT_TRUE(try_write(1, 7, Index{3}));
+  lock(1, 9, LockMode::kNoKeyUpdate, LockWait::kImplicit);
+  EXPECT_FALSE(try_write(2, 9, Index{4}));
   advance_time(LockTable::kImplicitWaitTimeout);
-  EXPECT_TRUE(try_write(2, 7, Index{4}));
+  EXPECT_FALSE(try_write(2, 7, Index{4}));
+  EXPECT_TRUE(try_write(2, 9, Index{4}));
 }
 
 TEST_F(LockTableTest, GrantCoversTheWritesBeforeTheStartOfTracking) {

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/metrics.h"
+#include "dialect/updated_rows.h"
 #include "execution/master/request_retention.h"
 #include "node/interrupt.h"
 #include "node/read/query_stream.h"
@@ -134,7 +135,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   uint64_t get_write_attempt_count() const override {
     return executor_ ? executor_->get_write_attempt_count() : write_attempt_count_;
   }
-  std::span<const sql::Lock> get_updated_rows() const override { return updated_rows_; }
+  std::span<const sql::Lock> get_updated_rows() const override { return updated_rows_.first_rows; }
   std::optional<KeyDraws> take_key_draws() override { return std::exchange(key_draws_, std::nullopt); }
   std::vector<KeyRun> take_key_runs() override { return std::exchange(key_runs_, {}); }
   void return_keys(const KeyRun& run) override { pool_.sequences_.return_values(run); }
@@ -192,7 +193,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   void end_statement() {
     stream_lease_.reset();
     activity_.reset();
-    if (std::exchange(has_drawn_key_, false)) key_draws_->updated_row_count = updated_rows_.size();
+    if (std::exchange(has_drawn_key_, false)) key_draws_->updated_row_count = updated_rows_.first_rows.size();
     if (!is_read()) release_permit();
   }
 
@@ -293,7 +294,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     if (!layout_id_) layout_id_ = pool_.replica_.get_layout_id().value;
     return layout_id_;
   }
-  std::vector<sql::Lock>* find_updated_rows() override { return &updated_rows_; }
+  sql::UpdatedRows* find_updated_rows() override { return &updated_rows_; }
   int64_t get_time_us() override { return block_time_us_ ? *block_time_us_ : get_wall_time_us(); }
   std::optional<int64_t> find_statement_time_us() override {
     return block_time_us_ ? std::optional(get_wall_time_us()) : std::nullopt;
@@ -367,7 +368,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::unique_ptr<sql::Executor> executor_;  // Null before the first statement, and while it is suspended.
   sql::SuspendedTransactionPointer suspended_;
   uint64_t write_attempt_count_ = 0;  // At the suspension.
-  std::vector<sql::Lock> updated_rows_;
+  sql::UpdatedRows updated_rows_;
   std::optional<uint64_t> layout_id_;
   std::optional<KeyDraws> key_draws_;
   std::vector<KeyRun> key_runs_;

@@ -6,6 +6,7 @@
 #include "dialect/user.h"
 #include "pgwire/session/portal.h"
 #include "sql/locks/lock_functions.h"
+#include "sqlite/inputs.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -21,6 +22,15 @@ std::optional<Error> find_query_error(node::LocalTransaction& transaction, const
     if (exception.get_error().sqlstate != sqlstate::kReadOnlySqlTransaction) return exception.get_error();
   }
   return std::nullopt;
+}
+
+// Whether `statement` has read the cluster's activity, and no table. An empty statement then replaces it, so
+// a block that polls pg_stat_activity does not keep each answer.
+bool has_read_only_activity(const sql::Statement& statement) {
+  const std::optional<sql::Expectation>& expectation = statement.expectation;
+  return expectation && expectation->read_set && !expectation->sequence_values.empty() &&
+         std::ranges::all_of(expectation->sequence_values, sql::Inputs::is_text) &&
+         std::ranges::all_of(expectation->read_set->pages, [](uint32_t page) { return page == 1; });
 }
 
 bool allows_writes(std::span<const sql::Statement> statements) {
@@ -66,21 +76,15 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
           statement = {};
         }
       }
-      if (run.is_unrepeatable) {
-        add_statement_result(result.command, transaction.read(run.user, std::exchange(statement, {})),
-                             result_size);
-        transaction.execute(run.user, statement);
-        ++executed_count;
-        continue;
-      }
       sql::StatementResult rows = executed_count < run.read_count ? transaction.read(run.user, statement)
                                                                   : transaction.execute(run.user, statement);
+      if (has_read_only_activity(statement)) transaction.execute(run.user, statement = {});
       ++executed_count;
       add_statement_result(result.command, std::move(rows), result_size);
     }
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
-    if (sql::is_missing_probe(*result.command.error) && !run.is_replay && !run.is_unrepeatable) {
+    if (sql::is_missing_probe(*result.command.error) && !run.is_replay) {
       run.locking = {{.index = executed_count, .is_explicit = true}};
       result.locking_run = std::make_unique<LocalRun>(std::move(run));
       return result;

@@ -6,7 +6,7 @@
 
 namespace quorate::pgwire {
 
-// A statement that needs a run of its own, because it may take locks or reads the cluster's activity.
+// A statement that needs a run of its own, because it may take locks.
 struct LockingStatement {
   size_t index = 0;
   bool is_explicit = false;  // Its text asks for them.
@@ -19,7 +19,6 @@ struct LockingStatement {
   bool locks_new_primary_keys = false;
   bool locks_empty_result = false;  // If it locks no row, it excludes the equal statements of other blocks.
   bool is_read = false;
-  bool reads_activity = false;
   std::chrono::milliseconds timeout{0};  // lock_timeout
 };
 
@@ -33,7 +32,6 @@ struct LocalRun {
   std::vector<size_t> cursor_indexes;
   bool can_escalate = false;  // See LocalRunResult::escalated_statements.
   bool is_replay = false;     // The statements that have an expectation must meet it. There are no results.
-  bool is_unrepeatable = false;  // The statements are reads, which empty ones replace for the commit.
   std::shared_ptr<sql::LockProbe> lock_probe;
   std::vector<node::KeyRun> undone_keys;  // Of the attempt that this run replaces. It may draw them again.
 

@@ -22,12 +22,9 @@ constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 void check_status(node::LockStatus status) {
   switch (status) {
     case node::LockStatus::kDeadlock:
-      throw SqlException(Error{.sqlstate = sql::kDeadlockDetected,
-                               .message = "deadlock detected",
-                               .detail = "The lock's holder waits for a lock of this connection.",
-                               .hint = "Retry the transaction, and take locks in one order."});
+      throw SqlException(sql::make_deadlock_error());
     case node::LockStatus::kTimeout:
-      throw SqlException(sql::kLockNotAvailable, "canceling statement due to lock timeout");
+      throw SqlException(sql::make_lock_timeout_error());
     case node::LockStatus::kTableFull:
       throw SqlException(Error{sqlstate::kBusy,
                                fmt::format("the cluster holds its limit of {} locks", sql::kMaxLockCount),
@@ -86,8 +83,11 @@ std::optional<node::AcquireLocks> SessionLocks::find_missing_locks(const sql::Lo
   using Call = sql::LockProbe::Call;
   const auto is_missing = [&](const Call& call) {
     if (call.action == Action::kUnlock || call.action == Action::kUnlockAll) return false;
-    return call.wait == LockWait::kWait ? sql::find_held_lock(*held_, call.lock) == held_->end()
-                                        : !probe.is_known(call.lock);
+    const auto held = sql::find_held_lock(*held_, call.lock);
+    // Writes pass an implicit lock, so the master must learn that the client now asks for it.
+    if (held != held_->end() && (call.wait == LockWait::kImplicit || held->second.is_granted_explicitly))
+      return false;
+    return call.wait == LockWait::kWait || !refused_->contains(call.lock);
   };
   std::optional<node::AcquireLocks> request;
   sql::LockSet requested_locks;

@@ -558,7 +558,8 @@ Task<> Transaction::resolve_local_run(LocalRunResult result, TimePoint deadline)
   } else {
     for (sql::Statement& statement : result.executed_statements) {
       if (!statement.expectation) continue;
-      state_.expectation_bytes += statement.expectation->sequence_values.size() * sizeof(sql::SequenceValue);
+      for (const sql::SequenceValue& value : statement.expectation->sequence_values)
+        state_.expectation_bytes += sizeof value + value.sequence_name.size();
       // Read sets must not make a command much larger.
       std::optional<sql::PageReadSet>& read_set = statement.expectation->read_set;
       state_.read_page_count += read_set ? read_set->pages.size() + 4 : 0;

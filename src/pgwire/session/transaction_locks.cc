@@ -88,9 +88,8 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
   LockingStatement locking{.index = state_.deferred.size(),
                            .is_explicit = is_explicit,
                            .is_read = is_read,
-                           .reads_activity = parsed.reads_activity && is_read && !is_explicit,
                            .timeout = context_.settings.get_values().lock_timeout};
-  if (is_writable_block && !locking.reads_activity) {
+  if (is_writable_block && (is_explicit || !parsed.reads_activity)) {
     choose_implicit_locks(statement.text, parsed, locking);
     ContendedRows& contended = *context_.resources.contended_rows;
     const bool is_first = !state_.has_used_snapshot && state_.deferred_settings.is_empty;
@@ -107,8 +106,7 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
     }
   }
   if (is_explicit || locking.has_trial || locking.locks_changed_rows || locking.lists_changed_rows ||
-      !locking.read_back_locks.empty() || locking.reads_activity ||
-      (is_writable_block && parsed.kind == StatementKind::kCall))
+      !locking.read_back_locks.empty() || (is_writable_block && parsed.kind == StatementKind::kCall))
     state_.deferred_locking.push_back(std::move(locking));
 }
 
@@ -340,7 +338,6 @@ Task<LocalRunResult> Transaction::run_each_statement(const LocalRun& run, node::
     try {
       const LockingStatement* entry =
           locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
-      single.is_unrepeatable = entry != nullptr && entry->reads_activity;
       if (entry != nullptr && entry->has_trial) {
         part = co_await run_after_trial(std::move(single), *entry, request);
       } else if (entry != nullptr && entry->lists_changed_rows && !entry->locks_changed_rows &&
@@ -349,7 +346,7 @@ Task<LocalRunResult> Transaction::run_each_statement(const LocalRun& run, node::
             context_.locks.make_probe({.locks_changed_rows = true, .takes_explicit_locks = false});
         part = co_await run_attempt(std::move(single), request);
         list_updated_rows(*probe);
-      } else if (entry != nullptr && !entry->reads_activity) {
+      } else if (entry != nullptr) {
         part = co_await run_locking_statement(std::move(single), *entry, request, total);
       } else {
         if (std::ranges::binary_search(run.cursor_indexes, index)) single.cursor_indexes = {0};

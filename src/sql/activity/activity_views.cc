@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/codec.h"
 #include "base/sqlstate.h"
 #include "dialect/types/types.h"
 #include "sql/activity/activity.h"
@@ -16,12 +17,50 @@ namespace {
 using SessionsByConnection = absl::flat_hash_map<std::pair<NodeId, uint64_t>, const SessionActivity*>;
 
 const ClusterActivity& get_activity(TransactionContext& context) {
-  const ClusterActivity* activity = context.is_read_only ? context.inputs.find_activity() : nullptr;
+  const ClusterActivity* activity =
+      context.is_read_only || context.inputs.is_recording() ? context.inputs.find_activity() : nullptr;
   if (activity != nullptr) return *activity;
   throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
                            .message = "sessions and locks cannot be read or signalled by a write",
                            .hint = "Use a SELECT of its own."});
 }
+
+struct Answer {
+  std::vector<Row> rows;
+  std::optional<Error> error;
+};
+
+// A block's statement records the result or the error of `compute`, since only its client's node can get
+// them. So a replay verifies what else the statement has read.
+std::vector<Row> get_answer(TransactionContext& context, std::string_view name,
+                            absl::FunctionRef<std::vector<Row>()> compute) {
+  Inputs& inputs = context.inputs;
+  if (!inputs.is_recording() && !inputs.is_replaying()) return compute();
+  Answer answer;
+  if (const std::optional<std::string_view> text = inputs.find_text(name)) {
+    answer = decode<Answer>(*text);
+  } else if (inputs.is_replaying()) {
+    throw SqlException(sqlstate::kSerializationFailure,
+                       "a concurrent transaction has changed the sessions or locks that a statement reads");
+  } else {
+    try {
+      answer.rows = compute();
+    } catch (const SqlException& exception) {
+      answer.error = exception.get_error();
+    }
+    inputs.record_text(name, encode(answer));
+  }
+  if (answer.error) throw SqlException(std::move(*answer.error));
+  return std::move(answer.rows);
+}
+
+// `Rows` has a kName and collect_rows.
+template <typename Rows>
+struct RecordedRows : Rows {
+  static std::vector<Row> list_rows(TransactionContext& context) {
+    return get_answer(context, Rows::kName, [&] { return Rows::collect_rows(context); });
+  }
+};
 
 bool may_access(const TransactionContext& context, const SessionActivity& session) {
   return context.role == Role::kAdmin || session.user == context.user;
@@ -71,6 +110,7 @@ Row make_session_row(const TransactionContext& context, const ClusterActivity& a
 }
 
 struct SessionRows {
+  static constexpr const char* kName = "pg_stat_activity";
   static constexpr const char* kDeclaration =
       "CREATE TABLE x (datname TEXT, pid INT4, leader_pid INT4, usename TEXT, application_name TEXT, "
       "client_addr TEXT, client_hostname TEXT, client_port INT4, backend_start TIMESTAMPTZ, xact_start "
@@ -78,7 +118,7 @@ struct SessionRows {
       "query_start TIMESTAMPTZ, state_change TIMESTAMPTZ, wait_event_type TEXT, wait_event TEXT, state TEXT, "
       "backend_xid INT8, backend_xmin INT8, query TEXT, backend_type TEXT, node TEXT)";
 
-  static std::vector<Row> list_rows(TransactionContext& context) {
+  static std::vector<Row> collect_rows(TransactionContext& context) {
     const ClusterActivity& activity = get_activity(context);
     std::vector<Row> rows;
     rows.reserve(activity.sessions.size());
@@ -111,12 +151,13 @@ Row make_lock_row(const LockActivity& entry, const SessionActivity* session) {
 }
 
 struct LockRows {
+  static constexpr const char* kName = "pg_locks";
   static constexpr const char* kDeclaration =
       "CREATE TABLE x (locktype TEXT, classid OID, objid OID, objsubid INT2, pid INT4, mode TEXT, granted "
       "BOOLEAN, "
       "fastpath BOOLEAN, table_name TEXT, row_hash INT8)";
 
-  static std::vector<Row> list_rows(TransactionContext& context) {
+  static std::vector<Row> collect_rows(TransactionContext& context) {
     const ClusterActivity& activity = get_activity(context);
     SessionsByConnection sessions = index_sessions(activity);
     std::vector<Row> rows;
@@ -129,7 +170,6 @@ struct LockRows {
 
 // Returns null if there is none. Nodes draw their process IDs independently.
 const SessionActivity* find_session(const ClusterActivity& activity, Value& process_id) {
-  convert_value(process_id, Type::kInt4);
   const auto has_id = [&](const SessionActivity& session) {
     return process_id == Value(int64_t{session.process_id});
   };
@@ -163,6 +203,12 @@ Value list_blocking_process_ids(TransactionContext& context, Value& process_id) 
 }
 
 Value signal_session(TransactionContext& context, Value& process_id, bool terminates) {
+  // A statement that may take locks can run several times.
+  if (context.inputs.find_lock_probe() != nullptr) {
+    throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                             .message = "sessions cannot be signalled by a statement that takes locks",
+                             .hint = "Use a SELECT of its own."});
+  }
   const SessionActivity* session = find_session(get_activity(context), process_id);
   if (session == nullptr) return int64_t{0};
   if (!may_access(context, *session)) {
@@ -175,11 +221,15 @@ Value signal_session(TransactionContext& context, Value& process_id, bool termin
 }  // namespace
 
 void register_activity_views(TransactionContext& context) {
-  VirtualTable<RowListCursor<SessionRows>>::register_module(context, "pg_stat_activity");
-  VirtualTable<RowListCursor<LockRows>>::register_module(context, "pg_locks");
+  VirtualTable<RowListCursor<RecordedRows<SessionRows>>>::register_module(context, SessionRows::kName);
+  VirtualTable<RowListCursor<RecordedRows<LockRows>>>::register_module(context, LockRows::kName);
   const auto add_function = [&](const char* name, auto function) {
-    context.connection.register_function(name, 1, 0, [&context, function](std::span<Value> arguments) {
-      return arguments[0] == Value() ? Value() : function(context, arguments[0]);
+    context.connection.register_function(name, 1, 0, [&context, name, function](std::span<Value> arguments) {
+      if (arguments[0] == Value()) return Value();
+      convert_value(arguments[0], Type::kInt4);
+      const auto call = [&] { return std::vector<Row>{Row{function(context, arguments[0])}}; };
+      return Value(
+          get_answer(context, fmt::format("{}{}", name, std::get<int64_t>(arguments[0])), call)[0][0]);
     });
   };
   add_function("pg_blocking_pids", list_blocking_process_ids);

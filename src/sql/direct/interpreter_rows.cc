@@ -230,10 +230,23 @@ void Interpreter::delete_row(const Instruction& instruction) {
       unpack_record(tree.read_whole_record(), workspace_.fields, table->key_field_count);
       if (workspace_.fields.size() < table->key_field_count) fall_back("malformed record");
     }
+    const bool has_old_key = !is_update && context_.rows.needs_deleted_key(*table->layout);
+    if (has_old_key) {
+      cursor.next_field_index = Cursor::kNoField;
+      unpack_record(tree.read_whole_record(), workspace_.fields);
+    }
     workspace_.old_values.clear();
     workspace_.new_values.clear();
     for (size_t index = 0; index < table->field_indexes.size(); ++index) {
       const int field_index = table->field_indexes[index];
+      if (has_old_key) {
+        const RowObserver::StoredColumn& column = table->layout->columns[index];
+        const bool is_float = column.type.type == Type::kFloat8 || column.type.type == Type::kFloat4;
+        // A record holds an integral REAL as an integer, and lacks the default of an added column.
+        if (column.is_key && (is_float || field_index >= std::ssize(workspace_.fields)))
+          fall_back("key of a deleted row");
+        workspace_.old_values.push_back(column.is_key ? workspace_.fields[field_index] : Datum());
+      }
       if (is_update)
         workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(new_rowid)
                                                         : registers_[instruction.p3 + 1 + index]);
@@ -242,7 +255,7 @@ void Interpreter::delete_row(const Instruction& instruction) {
           std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum());
     }
     observe_change(*table, {is_update ? SQLITE_UPDATE : SQLITE_DELETE, trigger_depth_, old_rowid, new_rowid,
-                            workspace_.old_values, workspace_.new_values});
+                            workspace_.old_values, workspace_.new_values, has_old_key});
   }
   if ((instruction.p2 & kOnlyReportsChange) != 0) return;
   prepare_write(cursor);

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/sqlstate.h"
+#include "dialect/updated_rows.h"
 #include "sql/locks/lock_answers.h"
 #include "sql/locks/lock_probe.h"
 #include "sqlite/nondeterministic_error.h"
@@ -75,6 +76,35 @@ std::optional<bool> find_answer(TransactionContext& context, Action action, std:
   return answer;
 }
 
+// For a statement that only the master runs. Its command is atomic, so it needs no lock of its own, but it
+// must not pass a holder. Returns false if the row is skipped.
+bool access_row(TransactionContext& context, std::span<const Lock> locks, LockWait wait) {
+  // The session then sends a query to the master, unless its transaction is read-only.
+  if (context.is_read_only) {
+    throw SqlException(sqlstate::kReadOnlySqlTransaction,
+                       "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction");
+  }
+  UpdatedRows* rows = context.inputs.find_updated_rows();
+  const auto make_access = [&](const Lock& lock) {
+    return RowAccess{lock.key.table_oid, lock.key.value, lock.mode, wait == LockWait::kWait};
+  };
+  const auto find_locked_table = [&] {
+    if (rows == nullptr) return std::string();
+    const auto found = std::ranges::find_if(locks, std::cref(rows->is_locked), make_access);
+    return found == locks.end() ? std::string() : found->key.table;
+  };
+  if (const std::string table =
+          wait == LockWait::kWait ? "" : context.inputs.get_master_answer(find_locked_table);
+      !table.empty()) {
+    if (wait == LockWait::kSkip) return false;
+    throw SqlException(kLockNotAvailable,
+                       fmt::format("could not obtain lock on row in relation \"{}\"", table));
+  }
+  if (rows == nullptr) return true;
+  for (const Lock& lock : locks) rows->add_access(make_access(lock));
+  return true;
+}
+
 // The arguments are a LockWait, and for each table of the row its name, its OID, a LockMode and a
 // hash_row_key.
 Value lock_row(TransactionContext& context, std::span<Value> arguments) {
@@ -86,11 +116,14 @@ Value lock_row(TransactionContext& context, std::span<Value> arguments) {
                       .table_oid = std::get<int64_t>(arguments[index + 1])},
                      static_cast<LockMode>(std::get<int64_t>(arguments[index + 2]))});
   }
-  const auto ask = [&](LockProbe& probe) { return probe.lock_row(locks, wait); };
   Inputs& inputs = context.inputs;
+  const auto ask = [&](LockProbe& probe) {
+    std::erase_if(locks, [&](const Lock& lock) { return inputs.find_updated_rows()->is_own_row(lock.key); });
+    return probe.lock_row(locks, wait);
+  };
   LockProbe* probe = find_acquiring_probe(inputs);
-  // An atomic command overlaps with no other.
-  if (probe == nullptr && !inputs.is_recording() && !inputs.is_replaying()) return int64_t{1};
+  if (probe == nullptr && !inputs.is_recording() && !inputs.is_replaying())
+    return int64_t{access_row(context, locks, wait)};
   if (wait == LockWait::kSkip) {
     const std::optional<bool> answer = find_answer(context, Action::kLockForTransaction, locks, ask);
     // A row that has appeared since counts as locked by its writer. As a conflict, it would keep a worker
