@@ -14,11 +14,12 @@ from support.long_changes import check_files, wait_for_cleanup
 
 LARGE_COPY_BYTES = 8 * 2**20
 ROW_COUNT = 150  # More than the first step takes.
-TRANSACTION_COUNT = 3
+TRANSACTION_COUNT = 2
 SEEDS_PER_TEST = 10
 RECEIPTS = ("CREATE TABLE receipts (id INTEGER PRIMARY KEY, ref INTEGER, code TEXT,"
             " state state DEFAULT 'paid', at TIMESTAMP DEFAULT '2024-01-02 03:04',"
-            " CONSTRAINT one_code UNIQUE (code)); CREATE INDEX by_ref ON receipts (ref)")
+            " CONSTRAINT one_code UNIQUE (code)); CREATE INDEX by_ref ON receipts (ref);"
+            " ALTER TABLE receipts ADD CONSTRAINT has_ref CHECK (ref > 0) NOT VALID")
 SCHEMA = f"""
     CREATE TYPE state AS ENUM ('draft', 'paid');
     CREATE TABLE accounts (id INTEGER PRIMARY KEY, ref INTEGER, code TEXT);
@@ -40,8 +41,7 @@ SCHEMA = f"""
     INSERT INTO lines SELECT id, id, code FROM invoices;
     INSERT INTO receipts (id, ref, code) SELECT i, 1, md5(i::text) FROM generate_series(-2000, {ROW_COUNT}) i;
     INSERT INTO tree VALUES (1, 1, ''), (0, -5, 'its parent is missing');
-    ALTER TABLE tree ADD FOREIGN KEY (ref) REFERENCES tree NOT VALID;
-    ALTER TABLE receipts ADD CONSTRAINT has_ref CHECK (ref > 0) NOT VALID"""
+    ALTER TABLE tree ADD FOREIGN KEY (ref) REFERENCES tree NOT VALID"""
 TABLES = ["lines", "invoices", "events", "accounts", "receipts", "tree", "reviews"]
 # By the table that a transaction concentrates on. `{0}` is a number that no other statement has.
 STATEMENTS = {
@@ -120,7 +120,11 @@ def make_transaction(generator, first_number):
 def make_program(seed):
     """Some transactions are followed by a retry of themselves, or of one of their COPY statements."""
     generator = random.Random(seed)
-    transactions = []
+    # The first transactions of consecutive seeds put each of STATEMENTS before a COPY of its table.
+    pairs = [(table, text) for table, texts in STATEMENTS.items() for text in texts]
+    table, text = pairs[seed // 2 % len(pairs)]
+    transactions = [[Statement("BEGIN"), Statement(text.format(100)), make_copy(generator, table, 100),
+                     Statement("COMMIT")]]
     for index in range(TRANSACTION_COUNT):
         transactions.append(transaction := make_transaction(generator, 10 * index + 1))
         if requests := [statement for statement in transaction if "request_id" in statement.text]:
