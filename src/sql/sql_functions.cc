@@ -148,8 +148,10 @@ void register_sql_functions(TransactionContext& context) {
     context.connection.register_function(name, argument_count, 0, std::move(function));
   };
   add_function("now", 0, [&](auto) { return format_timestamp(context.inputs.get_time_us()); });
-  add_function("quorate_statement_time", 0,
-               [&](auto) { return format_timestamp(context.inputs.get_statement_time_us()); });
+  add_function("quorate_statement_time", 0, [&](auto) {
+    return format_timestamp(context.load_time_us ? *context.load_time_us
+                                                 : context.inputs.get_statement_time_us());
+  });
   add_function("random", 0, [&](auto) { return make_random_integer(context.inputs); });
   add_function("quorate_random", 0, [&](auto) { return make_random_fraction(context.inputs); });
   add_function("randomblob", 1,

@@ -401,7 +401,9 @@ bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
 }
 
 std::optional<Operand> read_operand(TokenCursor& cursor) {
-  const bool has_parentheses = cursor.accept_token("(");  // As pgJDBC writes a parameter in a simple query.
+  // As pgJDBC writes a parameter in a simple query, and EXECUTE an argument.
+  size_t depth = 0;
+  while (cursor.accept_token("(")) ++depth;
   const Token& token = cursor.peek_token();
   Operand operand;
   int64_t integer = 0;
@@ -417,10 +419,11 @@ std::optional<Operand> read_operand(TokenCursor& cursor) {
     return std::nullopt;
   }
   cursor.read_token();
-  if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
-  if (has_parentheses && !cursor.accept_token(")")) return std::nullopt;
-  if (has_parentheses && cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
-  return operand;
+  for (;; --depth) {
+    if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
+    if (depth == 0) return operand;
+    if (!cursor.accept_token(")")) return std::nullopt;
+  }
 }
 
 bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {

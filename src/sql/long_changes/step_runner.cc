@@ -1,5 +1,6 @@
 #include "sql/long_changes/step_runner.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include "base/sqlstate.h"
@@ -93,6 +94,8 @@ class StepRunner {
 
   StatementResult operator()(const LoadRows& step) {
     context_.inputs.set_time_us(step.time_us);
+    context_.load_time_us = step.time_us;
+    const absl::Cleanup reset_time = [&] { context_.load_time_us.reset(); };
     return run_in_forks(step.id, step.step_number, [&](const std::string& table, LoadState& state) {
       CompiledStatement& insert = plan_.compile(context_);
       const auto& copy = std::get<CopyDetails>(plan_.get_parsed().details);

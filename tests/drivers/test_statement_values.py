@@ -1,8 +1,4 @@
-"""Known issues of COPY, functions and EXECUTE. Each test states the right behavior."""
-
-import pytest
-
-pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
+"""Values that must reach every part of a statement: its time, its right to write and its request ID."""
 
 
 def test_large_copy_has_one_statement_timestamp(connection, unique_name):
@@ -24,9 +20,8 @@ def test_function_draws_from_a_sequence_late_in_a_large_result(connection, uniqu
 
 
 def test_execute_takes_a_request_id_as_an_argument(connection, table):
-    request_id = "$2"
     connection.execute(f"""PREPARE {table} (INTEGER, TEXT) AS
-                           INSERT INTO {table} VALUES ($1, 'a') WITH (request_id = {request_id})""")
+                           INSERT INTO {table} VALUES ($1, 'a') WITH (request_id = $2)""")
     for _ in range(2):
         connection.execute(f"EXECUTE {table} (1, '{table}')")
     assert connection.execute(f"TABLE {table}").fetchall() == [(1, "a")]
