@@ -22,6 +22,9 @@ constexpr const char* kDataLossMarker = "has_lost_data";
 constexpr const char* kCommitLossMarker = "has_lost_commits";
 constexpr const char* kPartialSnapshotMarker = "may_lack_pages";
 constexpr const char* kUnconfirmedCopyMarker = "is_unconfirmed_copy";
+constexpr const char* kUncheckedCopyMarker = "is_unchecked_copy";
+constexpr const char* kWrongDataFileName = "wrong_data_index";
+constexpr uint32_t kWrongDataVersion = 1;
 
 struct Identity {
   std::string cluster_name;
@@ -79,6 +82,7 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
         "data directory {} holds an interrupted restore; empty it and restore again", path_.string()));
   }
   check_identity(cluster_name, node_name);
+  is_unchecked_copy_ = file_system_.has_file(path_ / kUncheckedCopyMarker);
   if (file_system_.has_file(path_ / kDamageMarker)) quarantine_damaged_files();
   fs::remove_all(get_outgoing_path());
   has_installed_snapshot_ = fs::exists(path_ / "complete") && install_complete_snapshot();
@@ -102,6 +106,8 @@ void DataDirectory::check_identity(const std::string& cluster_name, const std::s
     spdlog::warn("data directory {} is a copy; this node catches up before it votes", path_.string());
     mark_data_loss();
   }
+  // Without its identity, a state may be a copy too.
+  if (fs::exists(get_state_path() / execution::kPagesDirectoryName)) create_marker(kUncheckedCopyMarker);
   write_checked_file(file_system_, path_ / "identity", kIdentityVersion, encode(expected));
 }
 
@@ -256,6 +262,26 @@ void DataDirectory::mark_incoming_snapshot_unconfirmed() const {
 void DataDirectory::clear_unconfirmed_copy() const {
   file_system_.remove_file(get_state_path() / kUnconfirmedCopyMarker);
   file_system_.flush_directory(get_state_path());
+}
+
+void DataDirectory::clear_unchecked_copy() const {
+  remove_marker(kUncheckedCopyMarker);
+  is_unchecked_copy_ = false;
+}
+
+Index DataDirectory::read_wrong_data_index() const {
+  try {
+    const auto stored = read_checked_file(file_system_, path_ / kWrongDataFileName, kWrongDataVersion);
+    return stored ? decode<Index>(*stored) : Index();
+  } catch (const CorruptionError& error) {
+    spdlog::error("{}; take a full backup, and delete that file", error.what());
+    return Index{std::numeric_limits<uint64_t>::max()};
+  }
+}
+
+void DataDirectory::record_wrong_data(Index index) const {
+  const std::lock_guard lock(wrong_data_mutex_);
+  write_checked_file(file_system_, path_ / kWrongDataFileName, kWrongDataVersion, encode(index));
 }
 
 // Returns false if it has discarded the snapshot.

@@ -227,6 +227,8 @@ void MemberMarker::remove_file_if_wiped() const {
       const std::optional<MarkerRecord> record = read_record(path);
       if (!record || record->mount != describe_mount(data_directory_) || has_other_link(get_link_path(path)))
         continue;
+      // No hard link crosses mounts, so the link count cannot show that the data is gone.
+      if (record->mount != describe_mount(path)) continue;
       // A formation would not ask the voters that were added since this cluster file.
       if (record->has_cluster_file(listed_ids_) &&
           !std::ranges::includes(listed_ids_, record->peer_voter_ids))

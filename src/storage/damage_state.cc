@@ -15,6 +15,7 @@ namespace {
 constexpr auto kPageRepairTimeout = std::chrono::seconds(3);
 
 std::atomic<bool> is_damaged = false;
+std::atomic<bool> has_repairable_damage = false;
 std::atomic<bool> has_repair_source = false;
 std::atomic<size_t> last_message_hash = 0;
 
@@ -34,8 +35,11 @@ void notify_observer() {
 struct DamageRegistry {
   // Requires `mutex`.
   void publish_change() {
-    is_damaged = damage.has_damaged_records || !damage.unrepaired_pages.is_empty() ||
-                 !damage.differing_pages.is_empty();
+    const bool has_other_damage = damage.has_damaged_records || !damage.differing_pages.is_empty();
+    PageSet repairable_pages = damage.unrepaired_pages;
+    repairable_pages.erase(lost_pages);
+    has_repairable_damage = has_other_damage || !repairable_pages.is_empty();
+    is_damaged = has_other_damage || !damage.unrepaired_pages.is_empty();
     changed.notify_all();
   }
 
@@ -43,6 +47,7 @@ struct DamageRegistry {
   std::condition_variable changed;
   Damage damage;
   PageSet failed_pages;  // The damaged pages for which a read has failed.
+  PageSet lost_pages;
   std::function<void()> wake_repairer;
 };
 
@@ -75,7 +80,6 @@ void report_damage(const CorruptionError& error) {
 }
 
 void report_differing_pages(const PageSet& pages) {
-  count_damage();
   DamageRegistry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
   registry.damage.differing_pages.insert(pages);
@@ -107,12 +111,16 @@ void set_page_repairer(std::function<void()> wake_repairer) {
   registry.wake_repairer();
 }
 
-void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages) {
+void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages, const PageSet& lost_pages) {
   PageSet repaired_pages = tried_pages;
   repaired_pages.erase(unrepaired_pages);
   DamageRegistry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
   Damage& damage = registry.damage;
+  PageSet new_lost_pages = lost_pages;
+  new_lost_pages.erase(damage.unrepaired_pages);
+  registry.lost_pages.insert(new_lost_pages);
+  registry.lost_pages.erase(repaired_pages);
   damage.new_pages.erase(tried_pages);
   damage.unrepaired_pages.erase(repaired_pages);
   damage.unrepaired_pages.insert(unrepaired_pages);
@@ -165,6 +173,10 @@ void run_tolerating_damage(absl::FunctionRef<void()> work) {
 void set_is_repair_possible(bool is_possible) {
   get_damaged_read_counter();  // A node exports the series from its start.
   has_repair_source = is_possible;
+  DamageRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  registry.lost_pages = {};
+  registry.publish_change();
 }
 
 bool is_repair_possible() {
@@ -172,7 +184,7 @@ bool is_repair_possible() {
 }
 
 bool is_awaiting_repair() {
-  return is_damaged && has_repair_source;
+  return has_repairable_damage && has_repair_source;
 }
 
 }  // namespace quorate::storage

@@ -38,6 +38,7 @@ struct Damage {
 // Logs `error`, unless the previous report was the same. Any but a DamagedPageError counts against the
 // records.
 void report_damage(const CorruptionError& error);
+// The caller counts them, if a fault of this machine may have caused them.
 void report_differing_pages(const PageSet& pages);
 // They do not count as damage.
 void report_suspect_pages(PageSet pages);
@@ -55,8 +56,10 @@ void run_tolerating_damage(absl::FunctionRef<void()> work);
 // From now on, `wake_repairer` is called for each new damaged page, and the earlier ones are new again. It
 // must not block.
 void set_page_repairer(std::function<void()> wake_repairer);
-// Of `tried_pages`, only `unrepaired_pages` are still damaged.
-void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages);
+// Of `tried_pages`, only `unrepaired_pages` are still damaged. No peer has `lost_pages` intact, so the new ones
+// among them do not count for is_awaiting_repair, until the next set_is_repair_possible.
+void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages,
+                     const PageSet& lost_pages = {});
 // Reports `error`, and waits a few seconds for the repairer's first attempt. Returns whether that has
 // succeeded. Otherwise the read counts as failed.
 bool wait_for_page_repair(const DamagedPageError& error);

@@ -42,6 +42,33 @@ void take_donation(RpcEndpoint& rpc, NodeId owner_id, const storage::CheckpointM
   }
 }
 
+// Returns the ReadStoredPages of each of `ids`, whose entries are empty for a node that does not answer.
+std::vector<std::vector<std::string>> read_stored_pages(RpcEndpoint& rpc, std::span<const NodeId> ids,
+                                                        const std::vector<PageNumber>& numbers) {
+  std::vector<std::future<std::string>> replies;
+  for (const NodeId id : ids)
+    replies.push_back(SnapshotClient(rpc, id, {}).send_request(protocol::ReadStoredPages{numbers}));
+  const TimePoint deadline = Clock::now() + kReplyTimeout;
+  std::vector<std::vector<std::string>> pages(ids.size());
+  for (size_t node = 0; node < ids.size(); ++node) {
+    try {
+      if (replies[node].wait_until(deadline) == std::future_status::ready) {
+        pages[node] = SnapshotClient(rpc, ids[node], {.reply_timeout = kReplyTimeout})
+                          .wait_for_reply<protocol::ReadStoredPages>(std::move(replies[node]));
+      }
+    } catch (const TransferError&) {
+      pages[node].clear();
+    }
+    pages[node].resize(numbers.size());
+  }
+  return pages;
+}
+
+std::optional<storage::ConstPageSpan> view_page(const std::string& bytes) {
+  if (bytes.size() != storage::kPageBytes) return std::nullopt;
+  return storage::ConstPageSpan(bytes.data(), storage::kPageBytes);
+}
+
 }  // namespace
 
 std::vector<AlignedPage> fetch_pages(RpcEndpoint& rpc, NodeId owner_id,
@@ -72,6 +99,31 @@ std::vector<AlignedPage> fetch_pages(RpcEndpoint& rpc, NodeId owner_id,
     });
   }
   return pages;
+}
+
+Replacements fetch_replacements(RpcEndpoint& rpc, NodeId owner_id,
+                                const storage::DatabaseFile::Checkpoint& checkpoint,
+                                std::span<const NodeId> donor_ids, std::vector<PageNumber> numbers) {
+  Replacements result{fetch_pages(rpc, owner_id, checkpoint.metadata, donor_ids, numbers)};
+  for (const AlignedPage& page : result.pages) std::erase(numbers, storage::verify_page(page.bytes)->number);
+  if (numbers.empty() || donor_ids.empty()) return result;
+  std::vector<NodeId> ids{owner_id};
+  std::ranges::remove_copy(donor_ids, std::back_inserter(ids), owner_id);
+  const std::vector<std::vector<std::string>> stored_pages = read_stored_pages(rpc, ids, numbers);
+  for (size_t offset = 0; offset < numbers.size(); ++offset) {
+    const std::optional<storage::ConstPageSpan> damaged_page = view_page(stored_pages.front()[offset]);
+    std::optional<AlignedPage> match;
+    bool is_lost = true;
+    for (const std::vector<std::string>& donor_pages : std::span(stored_pages).subspan(1)) {
+      const std::optional<storage::ConstPageSpan> candidate = view_page(donor_pages[offset]);
+      is_lost &= candidate && !storage::verify_page(*candidate);
+      if (damaged_page && candidate && !match)
+        match = storage::match_damaged_page(checkpoint, numbers[offset], *damaged_page, *candidate);
+    }
+    if (match) result.pages.push_back(*match);
+    if (!match && is_lost) result.lost_pages.insert(numbers[offset]);
+  }
+  return result;
 }
 
 }  // namespace quorate::node

@@ -65,8 +65,8 @@ void PageRepairer::repair_pages(const PageSet& numbers) {
   const auto checkpoint = file_.get_checkpoint();
   std::vector<PageNumber> used_numbers = damaged_pages.list_pages();
   std::erase_if(used_numbers, [&](PageNumber number) { return !checkpoint->layout.is_in_use(number); });
-  std::vector<storage::AlignedPage> pages =
-      fetch_pages(rpc_, RpcEndpoint::kSelf, checkpoint->metadata, list_peers_(), std::move(used_numbers));
+  auto [pages, lost_pages] =
+      fetch_replacements(rpc_, RpcEndpoint::kSelf, *checkpoint, list_peers_(), std::move(used_numbers));
   append_trunk_pages(checkpoint->layout, damaged_pages.list_pages(), pages);
   if (!storage::find_damaged_pages(file_, file_.restore_pages(*checkpoint, pages)).is_empty())
     storage::report_bad_sector();
@@ -76,7 +76,7 @@ void PageRepairer::repair_pages(const PageSet& numbers) {
     get_repaired_page_counter().Increment(static_cast<double>(count));
     spdlog::warn("repaired {} damaged pages in place", count);
   }
-  storage::end_page_repair(numbers, unrepaired_pages);
+  storage::end_page_repair(numbers, unrepaired_pages, lost_pages);
 }
 
 }  // namespace quorate::node

@@ -101,7 +101,10 @@ std::optional<consensus::FetchSnapshot> SnapshotFetcher::get_requirement() {
 
 void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& request) {
   std::this_thread::sleep_until(started_at_ + kRetryDelay);
-  if (request.has_diverged && !has_failed_on_damage()) restart_if_divergence_is_corrected();
+  if (request.has_diverged && !has_failed_on_damage()) {
+    record_wrong_data();
+    restart_if_divergence_is_corrected();
+  }
   spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
                get_fetch_reason(request));
   const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
@@ -162,22 +165,57 @@ void SnapshotFetcher::restart_if_differences_are_corrected() {
       !damage.unrepaired_pages.is_empty() ||
       !correct_pages(transfer_parts_, damage.differing_pages, /*needs_all=*/true))
     return;
+  const RestartTurn turn = wait_for_repair_turn(engine_.get_replica().get_checkpointer().get_checkpoint_index());
+  record_wrong_data();
   spdlog::warn("restarting to use the corrected pages");
   restart_process_();
 }
 
+// An unchecked copy has given no backup.
+void SnapshotFetcher::record_wrong_data() {
+  if (!directory_.is_awaiting_copy_check())
+    directory_.record_wrong_data(engine_.get_replica().get_commit_index());
+}
+
+// A stalled node has no vote to lose.
+RestartTurn SnapshotFetcher::wait_for_repair_turn(Index needed_log_index) {
+  const auto list_voters = [this](const Core& core) {
+    std::vector<RestartTurn::Voter> voters;
+    if (!core.get_membership().has_voter(self_id_) || engine_.is_refusing()) return voters;
+    for (const consensus::Member& member : core.get_membership().members) {
+      if (member.is_voter() && member.id != self_id_)
+        voters.push_back({member.id, core.get_round_trip(member.id).has_value()});
+    }
+    return voters;
+  };
+  return {rpc_, self_id_, [&] {
+            retain_peer_logs(needed_log_index);
+            return get_requirement() ? std::vector<RestartTurn::Voter>() : query_core(list_voters);
+          }};
+}
+
+// A page that the peers have freed or overwritten is mostly one that this node's next checkpoint changes too.
+void SnapshotFetcher::forget_overwritten_pages() {
+  const storage::PageSet pages = storage::get_damage().unrepaired_pages;
+  if (pages.is_empty()) return;
+  execution::Replica& replica = engine_.get_replica();
+  wait_for_checkpoint(replica, replica.get_applied_index());
+  storage::end_page_repair(pages, storage::find_damaged_pages(replica.get_pages().get_file(), pages));
+  next_repair_checkpoint_at_ = Clock::now() + kRepairCheckpointInterval;
+}
+
 // The node keeps its damaged state, and serves from it, until all that it lacks has arrived intact.
 void SnapshotFetcher::repair_damage() {
-  // A page that the peers have overwritten is mostly one that this node's next checkpoint writes too.
-  if (Clock::now() >= next_repair_checkpoint_at_ && !storage::get_damage().unrepaired_pages.is_empty()) {
-    wait_for_checkpoint(engine_.get_replica(), engine_.get_replica().get_applied_index());
-    next_repair_checkpoint_at_ = Clock::now() + kRepairCheckpointInterval;
-  }
+  if (Clock::now() >= next_repair_checkpoint_at_) forget_overwritten_pages();
   const Index min_index = query_core(&Core::get_commit_index);
   std::this_thread::sleep_for(kRetryDelay);
   if (!storage::has_damage() || get_requirement()) return;
   restart_if_differences_are_corrected();
   const Sources sources = find_sources(min_index);
+  // A source that was damaged before may only have freed the page.
+  if (!std::exchange(had_intact_source_, sources.intact.has_value()) && sources.intact)
+    forget_overwritten_pages();
+  if (!storage::has_damage()) return;
   if (sources.intact) {
     const auto on_started = [&] {
       failed_search_count_ = 0;
@@ -238,10 +276,14 @@ SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds 
     if (kinds == CopyKinds::kAny || kinds == CopyKinds::kDelta) snapshot = transfer.receive_delta();
     if (!snapshot && kinds != CopyKinds::kDelta) snapshot = transfer.receive_full_copy();
     if (!snapshot) return Failure::kOther;
+    if (!is_stalled) check_log_reaches(snapshot->position.index);
+    const RestartTurn turn = wait_for_repair_turn(snapshot->position.index);
     if (!is_stalled) {
+      if (!storage::has_damage()) throw TransferError("the damage is repaired");
       check_log_reaches(snapshot->position.index);
       storage::set_is_repair_possible(true);  // Ends the trimming of the log.
     }
+    if (!storage::get_damage().differing_pages.is_empty()) record_wrong_data();
     install_snapshot(client, *snapshot);
   } catch (const NoSpaceError& error) {
     report_missing_space(error.required_bytes);

@@ -7,6 +7,7 @@
 #include "base/wakeup.h"
 #include "node/consensus_driver.h"
 #include "node/snapshot/layout_source.h"
+#include "node/snapshot/restart_turn.h"
 #include "node/snapshot/snapshot_transfer.h"
 
 namespace quorate::node {
@@ -43,6 +44,9 @@ class SnapshotFetcher {
   void restart_if_divergence_is_corrected();
   void restart_if_differences_are_corrected();
   void repair_damage();
+  void forget_overwritten_pages();
+  RestartTurn wait_for_repair_turn(Index needed_log_index);
+  void record_wrong_data();
   void report_failed_repair(std::string_view reason);
   Failure try_transfer(NodeId source, CopyKinds kinds, SnapshotTransfer::Options options);
   void report_missing_space(uint64_t required_bytes);
@@ -80,6 +84,7 @@ class SnapshotFetcher {
   std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
   bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
   int failed_search_count_ = 0;  // Consecutive searches that found no intact source for a repair.
+  bool had_intact_source_ = false;  // At the last such search.
   TimePoint next_repair_checkpoint_at_;
   std::set<NodeId> refusing_source_ids_;  // Sources that have refused to send their damaged records.
   size_t damaged_attempt_count_ = 0;      // Of the transfers that began with a damaged source.

@@ -187,6 +187,19 @@ struct FindUnchangedPages {
   std::vector<storage::PageNumber> numbers;
 };
 
+struct ReadStoredPages {
+  using Reply = std::vector<std::string>;    // See storage::read_unchecked_pages.
+  std::vector<storage::PageNumber> numbers;  // Of up to kChunkBytes.
+};
+
+struct DescribeRepairs {
+  struct Reply {
+    bool is_current = false;            // See SourceState.
+    bool is_restart_announced = false;  // See RestartTurn.
+    Index wrong_data_index;             // See DataDirectory.
+  };
+};
+
 // A range of pages, or else the records.
 using StatePart = std::optional<storage::PageRange>;
 
@@ -205,6 +218,7 @@ struct HashState {
     std::vector<NamedDigest> record_digests;
     std::string error;                 // Why a finished job has neither.
     bool is_unconfirmed_copy = false;  // See DataDirectory. Such a node outvotes no other.
+    bool is_unchecked_copy = false;    // See DataDirectory. Implies the above.
   };
   uint64_t job_id = 0;
   Index min_index;
@@ -227,7 +241,7 @@ struct Request {
   uint64_t copy_id = 0;  // Ignored by the requests that open a session.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
                QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction, OpenDelta, ComparePages,
-               ReadFreePages, DonatePages, FindUnchangedPages, HashState, StartVerification, ResumeCopy>
+               ReadFreePages, DonatePages, FindUnchangedPages, HashState, StartVerification, ResumeCopy, ReadStoredPages, DescribeRepairs>
       body;
 };
 
@@ -235,10 +249,10 @@ struct Request {
 using BackupRequests =
     boost::mp11::mp_list<Open, ResumeCopy, OpenDelta, ReadPages, ReadFreePages, ExportRecords, ReadRecordFile,
                          Close, Describe, ReadLog, MeasureState, QueryDamage, PollReadIndex, HashState,
-                         StartVerification>;
+                         StartVerification, DescribeRepairs>;
 
 // A node answers these even while it replays its log.
-using PageRequests = boost::mp11::mp_list<DonatePages, FindUnchangedPages>;
+using PageRequests = boost::mp11::mp_list<DonatePages, FindUnchangedPages, ReadStoredPages>;
 
 constexpr size_t kChunkBytes = kMiB;
 

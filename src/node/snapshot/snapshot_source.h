@@ -90,13 +90,19 @@ class SnapshotSource {
   std::optional<snapshot_protocol::HashState::Reply> answer_peer(
       NodeId peer, uint64_t, const snapshot_protocol::HashState& request) {
     snapshot_protocol::HashState::Reply reply = hasher_.poll_job(peer, request);
-    reply.is_unconfirmed_copy = reply.is_finished && directory_.is_unconfirmed_copy();
+    reply.is_unchecked_copy = directory_.is_unchecked_copy();
+    reply.is_unconfirmed_copy =
+        reply.is_unchecked_copy || (reply.is_finished && directory_.is_unconfirmed_copy());
     return reply;
   }
   std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::StartVerification& request) {
     start_verification_(request.part);
     return true;
   }
+  std::optional<std::vector<std::string>> answer_peer(NodeId, uint64_t,
+                                                      const snapshot_protocol::ReadStoredPages& request);
+  std::optional<snapshot_protocol::DescribeRepairs::Reply> answer_peer(
+      NodeId, uint64_t, const snapshot_protocol::DescribeRepairs&);
   snapshot_protocol::SourceState describe_state() const;
   Session& add_session(NodeId peer, const std::optional<snapshot_protocol::DeltaBase>& delta_base,
                        storage::PageNumber last_skipped_page = 0);

@@ -154,7 +154,7 @@ PageSet SnapshotTransfer::restore_damaged_pages(const storage::DatabaseFile::Che
     std::ranges::copy_if(numbers, std::back_inserter(used_numbers),
                          [&](PageNumber number) { return checkpoint.layout.is_in_use(number); });
     std::vector<storage::AlignedPage> pages =
-        fetch_pages(parts_.rpc, client_.get_source(), checkpoint.metadata, donor_ids, used_numbers);
+        fetch_replacements(parts_.rpc, client_.get_source(), checkpoint, donor_ids, used_numbers).pages;
     append_trunk_pages(checkpoint.layout, numbers, pages);
     target.restore_pages(checkpoint, pages);
     for (const PageNumber number : used_numbers) {
@@ -164,13 +164,17 @@ PageSet SnapshotTransfer::restore_damaged_pages(const storage::DatabaseFile::Che
   return unrestored_pages;
 }
 
-// A node that can go on gains nothing from a delta with damaged pages.
+// A node that can go on takes a delta with damaged pages only if that repairs something else.
 void SnapshotTransfer::check_no_intact_copy(const PageSet& damaged_pages) const {
   storage::DatabaseFile& file = parts_.replica.get_pages().get_file();
   const auto checkpoint = file.get_checkpoint();
   const PageSet own_damaged_pages = storage::find_damaged_pages(file, damaged_pages);
+  storage::Damage damage = storage::get_damage();
+  damage.unrepaired_pages.erase(damaged_pages);
+  const bool has_gain = options_.is_stalled || damage.has_damaged_records ||
+                        !damage.differing_pages.is_empty() || !damage.unrepaired_pages.is_empty();
   for (const PageNumber number : damaged_pages.list_pages()) {
-    if (!options_.is_stalled || (checkpoint->layout.is_in_use(number) && !own_damaged_pages.contains(number)))
+    if (!has_gain || (checkpoint->layout.is_in_use(number) && !own_damaged_pages.contains(number)))
       throw_damaged_page(number);
   }
 }

@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "base/thread.h"
+#include "node/verification/copy_check.h"
 #include "storage/damage_state.h"
 #include "storage/loading/page_loader.h"
 
@@ -56,6 +57,7 @@ Verifier::Verifier(RpcEndpoint& rpc, const DataDirectory& directory, execution::
           std::bind_front(&Verifier::wait_for, this)),
       thread_(start_thread("verify", [this] {
         try {
+          if (directory_.is_unchecked_copy()) check_copied_pages();
           run_passes();
         } catch (const VerifierClosed&) {
           return;
@@ -68,6 +70,25 @@ Verifier::~Verifier() {
 
 void Verifier::request_comparison(const StatePart& part) {
   requested_parts_.push(part);
+}
+
+// The repair of wrong pages restarts the node, which then compares all pages again.
+void Verifier::check_copied_pages() {
+  const uint64_t byte_count = replica_.get_pages().get_file_bytes();
+  spdlog::info("the data directory is a copy; comparing {} MiB of pages with a peer's before serving clients",
+               byte_count / kMiB);
+  const auto [wrong_pages, is_complete] =
+      CopyCheck(rpc_, sampler_, list_peers_, std::bind_front(&Verifier::wait_for, this))
+          .compare_pages(static_cast<PageNumber>(byte_count / storage::kPageBytes));
+  if (!wrong_pages.is_empty()) {
+    spdlog::warn("{} pages of this copy differ from those of its peers", wrong_pages.get_page_count());
+    storage::report_differing_pages(wrong_pages);
+  } else if (is_complete) {
+    directory_.clear_unchecked_copy();
+  } else {
+    spdlog::warn("all peers are copies with other page layouts, so none can check the pages of this copy");
+    directory_.waive_copy_check();
+  }
 }
 
 // A pass over a large file can outlast the process, so it starts at a random page.
@@ -156,7 +177,9 @@ void Verifier::verify_part(const StatePart& part, bool asks_all_peers) {
   const std::map<NodeId, Dissent> first_dissents =
       compare_nodes(asks_all_peers ? ids.size() : 1 + (is_confirming_copy_ ? kMinConfirmingPeerCount : 1));
   if (!first_dissents.contains(RpcEndpoint::kSelf)) return;
-  for (const auto& [id, dissent] : compare_nodes(ids.size())) {
+  const std::map<NodeId, Dissent> dissents = compare_nodes(ids.size());
+  if (!dissents.empty()) directory_.record_wrong_data(replica_.get_commit_index());
+  for (const auto& [id, dissent] : dissents) {
     if (id == RpcEndpoint::kSelf) {
       report_dissent(dissent, first_dissents.at(id));
     } else if (!asks_all_peers) {
@@ -239,7 +262,9 @@ void Verifier::run_requested_comparisons() {
       }
     }
   }
-  if (!unreported_pages_.is_empty()) storage::report_differing_pages(std::exchange(unreported_pages_, {}));
+  if (unreported_pages_.is_empty()) return;
+  storage::count_damage();
+  storage::report_differing_pages(std::exchange(unreported_pages_, {}));
 }
 
 // The request IDs are read twice: for their checksums, and for the comparison.

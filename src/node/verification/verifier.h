@@ -27,6 +27,7 @@ class Verifier {
   void request_comparison(const snapshot_protocol::StatePart& part);
 
  private:
+  void check_copied_pages();
   void run_passes();
   bool has_write_burst();
   void verify_record_files();

@@ -38,6 +38,34 @@ DonatedPages donate_pages(DatabaseFile& file, const CheckpointMetadata& requeste
   return donation;
 }
 
+std::vector<std::string> read_unchecked_pages(DatabaseFile& file, std::span<const PageNumber> numbers) {
+  const std::shared_ptr<const DatabaseFile::Checkpoint> checkpoint = file.get_checkpoint();
+  std::vector<std::string> pages;
+  for (const PageNumber number : numbers) {
+    std::string& bytes = pages.emplace_back();
+    if (!checkpoint->layout.is_in_use(number)) continue;
+    try {
+      AlignedPage page{};
+      file.get_journaled_file().read_at(get_page_offset(number), page.bytes);
+      bytes.assign(page.bytes.begin(), page.bytes.end());
+    } catch (const CorruptionError&) {
+      bytes.resize(kPageBytes);
+    }
+  }
+  return pages;
+}
+
+std::optional<AlignedPage> match_damaged_page(const DatabaseFile::Checkpoint& checkpoint, PageNumber number,
+                                              ConstPageSpan damaged_page, ConstPageSpan candidate) {
+  AlignedPage page{};
+  copy_page(damaged_page, page.bytes);
+  std::copy_n(candidate.begin(), kPageBytes - kTrailerBytes, page.bytes.begin());
+  const std::optional<PageTrailer> trailer = verify_page(page.bytes);
+  if (!trailer || trailer->number != number || !checkpoint.has_number_in_history(trailer->checkpoint_number))
+    return std::nullopt;
+  return page;
+}
+
 void append_trunk_pages(const FileLayout& layout, std::span<const PageNumber> numbers,
                         std::vector<AlignedPage>& pages) {
   for (const PageNumber number : numbers) {
