@@ -41,6 +41,15 @@ class RingReadQueue final : public ReadQueue {
         depth, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG);
     if (result < 0)
       throw StorageError(fmt::format("io_uring_setup: {}", std::generic_category().message(-result)));
+    // A seccomp profile may allow only the setup, and finish_reads would then wait for ever.
+    io_uring_prep_nop(io_uring_get_sqe(&ring_));
+    if (const int count = io_uring_submit(&ring_); count != 1) {
+      io_uring_queue_exit(&ring_);
+      throw StorageError(fmt::format("io_uring_enter: {}", std::generic_category().message(-count)));
+    }
+    io_uring_cqe* completion = nullptr;
+    while (io_uring_wait_cqe(&ring_, &completion) == -EINTR) continue;
+    io_uring_cqe_seen(&ring_, completion);
     for (Read& read : reads_) free_reads_.push_back(&read);
   }
 

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "node/log_replay.h"
+#include "storage/bad_sectors.h"
 
 namespace quorate::node {
 namespace {
@@ -35,12 +36,14 @@ void Quarantine::copy_files(std::span<const fs::path> paths, const std::string& 
   const std::lock_guard lock(mutex_);
   const fs::path incident = begin_copy();
   for (const fs::path& path : paths) {
-    const fs::path target = incident / path.filename();
-    if (std::error_code error; !fs::copy_file(path, target, fs::copy_options::overwrite_existing, error)) {
-      throw StorageError(
-          fmt::format("cannot copy {} to {}: {}", path.string(), target.string(), error.message()));
+    const std::unique_ptr<File> source = file_system_.open_file(path, Caching::kBuffered);
+    const std::unique_ptr<File> target = file_system_.open_file(incident / path.filename(), Caching::kBuffered);
+    std::string buffer(kMiB, '\0');
+    for (uint64_t offset = 0; offset < source->get_size(); offset += buffer.size()) {
+      const size_t byte_count = storage::read_around_bad_sectors(*source, offset, buffer);
+      target->write_at(offset, std::span(buffer).first(byte_count));
     }
-    file_system_.open_file(target, Caching::kBuffered)->flush();
+    target->flush();
   }
   file_system_.flush_directory(incident);
   complete_incident(incident, name);

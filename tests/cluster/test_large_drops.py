@@ -6,7 +6,6 @@ import sqlite3
 import pytest
 
 from support.database_file import find_database_file, flip_stored_bit
-from support.small_disk import try_query
 from support.sql import make_series
 from support.waiting import wait_until
 
@@ -105,12 +104,8 @@ def test_page_that_is_damaged_on_every_node_is_freed_with_its_table(deployment, 
             return count_used_pages(deployment, tmp_path) < 100
 
     wait_until(are_pages_free, "the pages are free")
-    # A node may still restart itself to repair the page. That ends once its checkpoint has it as free.
-    for node in deployment.nodes:
-        wait_until(lambda: try_query(node, "SELECT count(*) FROM sqlite_schema"), f"{node.name} is current")
-    for node in deployment.nodes:
-        deployment.stop_node(node)
-    deployment.start_nodes()
+    deployment.restart_nodes_in_turn()  # Each node's checkpoint then has the page as free.
+    assert not any("received a snapshot" in node.read_log() for node in deployment.nodes)
     check_files(deployment)
 
 

@@ -228,3 +228,29 @@ def test_new_machine_with_an_outdated_cluster_file_rejoins(deploy, tmp_path):
     wait_until(node.is_healthy, "a1 serves")
     assert len(node.get_status()["members"]) == 3
     assert node.query("SELECT id FROM receipts") == [(1,)]
+
+
+def test_directory_that_is_renamed_on_another_mount_than_its_marker_forms_no_new_cluster(deploy, tmp_path):
+    deployment = deploy()
+    [node] = deployment.nodes
+    disk, wrapper = tmp_path / "disk", tmp_path / "run_with_mount"
+    disk.mkdir()
+    node = deployment.nodes[0] = dataclasses.replace(node, data_directory=disk / "a1")
+    mount = f"mount --bind {disk} {disk}"
+    if subprocess.run(f"unshare --map-root-user --mount {mount}", shell=True).returncode != 0:
+        pytest.skip("user namespaces are unavailable")
+    wrapper.write_text(
+        f"""#!/bin/sh\nexec unshare --map-root-user --mount sh -c '{mount} && exec "$@"' sh {BINARY} "$@" """)
+    wrapper.chmod(0o700)
+    deployment.start_nodes(wrapper)
+    node.query(CREATE_TABLE)
+    wait_for_marker(deployment, node)
+    deployment.kill_node(node)
+    node.data_directory.rename(disk / "moved")
+    deployment.start_node(node, wrapper)
+    wait_for_reason(node, "has held a cluster's data")
+    deployment.kill_node(node)
+    shutil.rmtree(node.data_directory)
+    (disk / "moved").rename(node.data_directory)
+    deployment.start_nodes(wrapper)
+    assert node.query("SELECT id FROM receipts") == []

@@ -7,6 +7,7 @@
 #include <fnmatch.h>
 #include <liburing.h>
 #include <limits.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/prctl.h>
@@ -152,4 +153,18 @@ int io_uring_submit_and_wait_timeout(struct io_uring* ring, struct io_uring_cqe*
   if (held_read_count != 0) usleep(kPollIntervalUs);
   __typeof__(io_uring_submit_and_wait_timeout)* submit = dlsym(RTLD_NEXT, __func__);
   return submit(ring, completion, min_count, timeout, signals);
+}
+
+// As at a cgroup's pids.max.
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*function)(void*),
+                   void* argument) {
+  char path[PATH_MAX];
+  struct stat status;
+  get_fault_path("refused_thread", path);
+  if (lstat(path, &status) == 0) {
+    record_injection("thread");
+    return EAGAIN;
+  }
+  __typeof__(pthread_create)* create_thread = dlsym(RTLD_NEXT, __func__);
+  return create_thread(thread, attributes, function, argument);
 }

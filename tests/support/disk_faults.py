@@ -55,8 +55,11 @@ class DiskFaults:
         """Writes succeed, but overwritten ranges and the 4 KiB at offset 40,960 keep their contents."""
         return self._enable_fault("lost_write", f"*:{pattern}")
 
+    def refuse_threads(self) -> ContextManager[None]:
+        return self._enable_fault("refused_thread", "*")
+
     def has_injected(self, operation: str) -> bool:
-        """Whether a "flush" or a "read" has hung, or any fault has hit an "asynchronous_read"."""
+        """Whether a "flush" or a "read" has hung, or any fault has hit an "asynchronous_read" or a "thread"."""
         return (self._directory / f"injected_{operation}").exists()
 
     @contextlib.contextmanager

@@ -8,6 +8,7 @@ import platform
 import struct
 
 _IO_SETUP, _OPENAT, _FCNTL = {"x86_64": (206, 257, 72), "aarch64": (0, 56, 25)}[platform.machine()]
+_IO_URING_ENTER = 426
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_SET, _RETURN = 0x20, 0x15, 0x45, 0x06
 _RETURN_ERRNO, _RETURN_ALLOW = 0x00050000, 0x7FFF0000
 _SECOND_ARGUMENT_OFFSET, _THIRD_ARGUMENT_OFFSET = 24, 32
@@ -37,3 +38,8 @@ def disable_direct_io() -> None:
     """A preexec_fn that imitates a file system without O_DIRECT."""
     _fail_system_call(_OPENAT, errno.EINVAL, os.O_DIRECT)
     _fail_system_call(_FCNTL, errno.EINVAL, os.O_DIRECT, fcntl.F_SETFL)
+
+
+def disable_ring_submission() -> None:
+    """A preexec_fn that imitates a seccomp profile which allows io_uring_setup, but not io_uring_enter."""
+    _fail_system_call(_IO_URING_ENTER, errno.EPERM)

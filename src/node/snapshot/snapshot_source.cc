@@ -4,6 +4,7 @@
 
 #include "node/format_versions.h"
 #include "node/snapshot/restart_turn.h"
+#include "storage/bad_sectors.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_data_file.h"
 #include "storage/records/record_delta.h"
@@ -418,7 +419,14 @@ std::optional<std::string> SnapshotSource::handle_operation(Session& session,
     session.verified_file_names.insert(request.name);
   }
   std::string bytes(protocol::kChunkBytes, '\0');
-  bytes.resize(file_system.open_file(path, Caching::kBuffered)->read_at(request.offset, bytes));
+  const std::unique_ptr<File> file = file_system.open_file(path, Caching::kBuffered);
+  try {
+    bytes.resize(request.accepts_damage ? storage::read_around_bad_sectors(*file, request.offset, bytes)
+                                        : file->read_at(request.offset, bytes));
+  } catch (const CorruptionError& error) {
+    storage::report_damage(error);
+    return std::nullopt;
+  }
   return bytes;
 }
 

@@ -22,6 +22,7 @@ class StateHasher::Job {
       : replica_(replica),
         peer_(peer),
         request_(request),
+        expiry_hold_(request.part ? nullptr : replica.get_record_store().hold_request_expiry()),
         state_(replica.request_state(request.min_index, Clock::now() + kIndexTimeout)),
         thread_(start_thread("state_hash", [this] { run_job(); })) {}
   ~Job() { cancel_job(); }
@@ -54,6 +55,7 @@ class StateHasher::Job {
     } catch (const Abandoned&) {
       result.error = "the job was abandoned";
     }
+    expiry_hold_.reset();
     result.is_finished = true;
     const std::lock_guard lock(mutex_);
     reply_ = std::move(result);
@@ -93,6 +95,8 @@ class StateHasher::Job {
   execution::Replica& replica_;
   const NodeId peer_;
   const HashState request_;
+  // Precedes `state_`, so that every request ID within the horizon of that state stays until it is hashed.
+  std::shared_ptr<void> expiry_hold_;
   std::future<std::optional<execution::AppliedState>> state_;
   std::atomic<TimePoint> expires_at_ = Clock::now() + kPollTimeout;
   mutable std::mutex mutex_;

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "storage/bad_sectors.h"
+
 namespace quorate::storage {
 namespace {
 
@@ -25,7 +27,7 @@ std::span<char> get_bytes(Words& words) {
 LogEndMark::Position LogEndMark::read() const {
   if (!has_file()) return {};
   Words words{};
-  file_system_.open_file(path_, Caching::kBuffered)->read_at(0, get_bytes(words));
+  read_around_bad_sectors(*file_system_.open_file(path_, Caching::kBuffered), 0, get_bytes(words));
   const Position position{static_cast<SegmentId>(words[0]), words[1]};
   return make_words(position) == words ? position : Position();
 }
@@ -34,6 +36,8 @@ void LogEndMark::write(Position position) {
   if (!file_) {
     const bool is_new = !has_file();
     file_ = file_system_.open_file(path_, Caching::kBuffered);
+    // The kernel reads a sector before it writes a part of it, so an unreadable one must go.
+    if (!is_new && make_words(read()) == make_words({})) file_->resize(0);
     if (is_new) file_system_.flush_directory(path_.parent_path());
   }
   Words words = make_words(position);

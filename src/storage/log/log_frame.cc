@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "storage/bad_sectors.h"
 
 namespace quorate::storage {
 namespace {
@@ -92,7 +93,7 @@ FrameReader::Sector FrameReader::read_sector(uint64_t sector_index, size_t read_
   };
   if (!is_buffered()) {
     buffer_offset_ = offset - offset % kLogBlockBytes;
-    buffered_bytes_ = file_.read_at(buffer_offset_, buffer_.get_span(0, read_ahead_bytes));
+    buffered_bytes_ = read_around_bad_sectors(file_, buffer_offset_, buffer_.get_span(0, read_ahead_bytes));
     if (!is_buffered()) return {};
   }
   const char* const sector = buffer_.data() + (offset - buffer_offset_);

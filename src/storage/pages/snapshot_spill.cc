@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "base/read_queue.h"
 #include "base/sqlstate.h"
+#include "storage/damage_state.h"
 
 namespace quorate::storage {
 namespace {
@@ -152,8 +153,22 @@ class SnapshotSpill::Pass {
         });
       }
     }
-    for (const size_t position : stored_positions_)
-      spill_.file_.read_pages(versions_[position].number, *buffers_[position]);
+    for (const size_t position : stored_positions_) {
+      if (!try_read_page(versions_[position].number, *buffers_[position]))
+        versions_[position].slot = SpilledPages::kDamagedSlot;
+    }
+  }
+
+  // Returns false if the page is damaged, and no peer repairs it.
+  bool try_read_page(PageNumber number, PageSpan output) {
+    for (bool has_waited = false;; has_waited = true) {
+      try {
+        spill_.file_.read_pages(number, output);
+        return true;
+      } catch (const DamagedPageError& error) {
+        if (has_waited || !wait_for_page_repair(error)) return false;
+      }
+    }
   }
 
   // Returns null if the kernel refuses asynchronous reads, as in many containers.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+#include "base/sqlstate.h"
+
 namespace quorate::storage {
 namespace {
 
@@ -24,6 +27,10 @@ bool SpilledPages::try_read_page(PageNumber number, Ordinal ordinal, PageSpan ou
   std::unique_lock lock(mutex_);
   const Version* version = find_version(number, ordinal);
   if (version == nullptr) return false;
+  if (version->slot == kDamagedSlot) {
+    throw SqlException({sqlstate::kDataCorrupted,
+                        fmt::format("the version of page {} that this snapshot reads is damaged", number)});
+  }
   const uint64_t offset = uint64_t{version->slot} * kPageBytes;
   lock.unlock();
   file_->read_at(offset, output);
@@ -45,12 +52,14 @@ size_t SpilledPages::get_index_bytes() const {
 void SpilledPages::add_versions(std::span<Version> versions, std::span<const PageSpan> contents) {
   if (!file_) file_.emplace(kPageBytes);
   while (free_slots_.size() < versions.size()) free_slots_.insert(free_slots_.begin(), slot_count_++);
+  size_t free_count = free_slots_.size();
   for (size_t index = 0; index < versions.size(); ++index) {
     Version& version = versions[index];
-    version.slot = free_slots_[free_slots_.size() - 1 - index];
+    if (version.slot == kDamagedSlot) continue;
+    version.slot = free_slots_[--free_count];
     file_->write_at(uint64_t{version.slot} * kPageBytes, contents[index]);
   }
-  free_slots_.resize(free_slots_.size() - versions.size());
+  free_slots_.resize(free_count);
   const std::scoped_lock lock(mutex_);
   versions_.insert(versions.begin(), versions.end());
 }
@@ -63,7 +72,7 @@ void SpilledPages::remove_unused_versions(std::span<const Ordinal> open_ordinals
     previous = version;
     const auto first_served = std::ranges::upper_bound(open_ordinals, earlier_ordinal);
     if (first_served != open_ordinals.end() && *first_served <= version.last_ordinal) return false;
-    free_slots_.push_back(version.slot);
+    if (version.slot != kDamagedSlot) free_slots_.push_back(version.slot);
     return true;
   });
 }

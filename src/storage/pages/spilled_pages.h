@@ -16,6 +16,9 @@ class SpilledPages {
   // Numbers the snapshots from 1, in the order of their indexes.
   using Ordinal = uint32_t;
 
+  // The slot of a version whose contents are damaged. Reading it throws SqlException.
+  static constexpr uint32_t kDamagedSlot = UINT32_MAX;
+
   // Serves the snapshots up to `last_ordinal` that no earlier version of the page serves.
   struct Version {
     PageNumber number = 0;

@@ -256,6 +256,27 @@ TEST_F(RecordStoreTest, BitmapsAndPlainKeysOfAnEarlierReleaseMatchAnOrderedSet) 
   }
 }
 
+TEST_F(RecordStoreTest, FlushSetsABitBesideItsDamagedBitmap) {
+  {
+    RecordStore store(get_path(), kMemoryBytes);
+    std::vector<RecordWrite> writes;
+    // The bitmaps sort first. The later ones move all other keys out of the first block.
+    for (uint64_t number = 0; number < 200; ++number)
+      writes.push_back({make_number_set_key(number << 16 | 60'000), ""});
+    store.apply({1}, writes);
+    store.flush();
+  }
+  for (const auto& entry : std::filesystem::directory_iterator(get_path())) {
+    if (entry.path().extension() == ".sst")
+      get_posix_file_system().open_file(entry, Caching::kBuffered)->write_at(10, std::string("damage"));
+  }
+  RecordStore store(get_path(), kMemoryBytes);
+  ASSERT_THROW(store.read_record(make_number_set_key(60'000)), CorruptionError);
+  store.apply({2}, std::vector<RecordWrite>{{make_number_set_key(1), ""}, {"other", "value"}});
+  store.flush();
+  EXPECT_EQ(store.read_record("other"), "value");
+}
+
 TEST_F(RecordStoreTest, ConsecutiveCommittedJobsTakeLessThanABitEach) {
   constexpr uint64_t kJobCount = 200'000;
   RecordStore store(get_path(), 64 * kMemoryBytes);

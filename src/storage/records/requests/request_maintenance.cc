@@ -158,7 +158,7 @@ bool RequestStore::run_filter_load(Lock& lock) {
 }
 
 bool RequestStore::run_expiry(Lock& lock) {
-  const int64_t horizon_ms = horizon_ms_;
+  const int64_t horizon_ms = held_horizons_ms_.empty() ? horizon_ms_ : *held_horizons_ms_.begin();
   for (const std::shared_ptr<const Version> version = version_;
        const Generation& generation : version->generations) {
     const uint64_t id = generation.get_id();

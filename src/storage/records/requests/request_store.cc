@@ -179,6 +179,15 @@ void RequestStore::expire_records(int64_t horizon_ms) {
   wake_maintenance();
 }
 
+std::shared_ptr<void> RequestStore::hold_expiry() {
+  const Lock lock(mutex_);
+  return {nullptr, [this, held = held_horizons_ms_.insert(horizon_ms_)](void*) {
+            const Lock release_lock(mutex_);
+            held_horizons_ms_.erase(held);
+            wake_maintenance();
+          }};
+}
+
 uint64_t RequestStore::get_stored_bytes() const {
   uint64_t page_count = 0;
   for (const std::shared_ptr<ImmutableFile>& file : list_saved_files())

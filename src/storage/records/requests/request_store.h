@@ -71,6 +71,8 @@ class RequestStore {
   bool has_expired_files(int64_t horizon_ms) const;
   // Lets the records whose time is before `horizon_ms` go.
   void expire_records(int64_t horizon_ms);
+  // While the result exists, only the records go that earlier calls of expire_records have let go.
+  std::shared_ptr<void> hold_expiry();
   uint64_t get_stored_bytes() const;
   // Blocks until no background work remains.
   void wait_for_maintenance();
@@ -121,6 +123,7 @@ class RequestStore {
   std::shared_ptr<const Version> saved_version_;
   std::array<uint64_t, 2> next_addresses_{};  // Changes under `append_mutex_` too.
   int64_t horizon_ms_ = 0;
+  std::multiset<int64_t> held_horizons_ms_;  // `horizon_ms_` at each hold_expiry whose result exists.
   // Of the generations that a thread is rewriting, or that are damaged. The legacy records have the ID 0.
   std::set<uint64_t> claimed_ids_;
   std::set<uint64_t> loading_ids_;  // Of those whose filters a thread is loading.

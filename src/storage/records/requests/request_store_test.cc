@@ -289,6 +289,20 @@ TEST(RequestStoreTest, ExpiryIsDurableOnlyTogetherWithEarlierCommits) {
   EXPECT_EQ(store.get_request_bytes(), 0);
 }
 
+TEST(RequestStoreTest, HoldPostponesExpiry) {
+  const TemporaryDirectory directory;
+  RecordStore store(directory.get_path() / "records", 16 * kMiB);
+  store.apply({1}, std::vector<RecordWrite>{{make_timed_key(10), "result"}});
+  store.flush();
+  std::shared_ptr<void> hold = store.hold_request_expiry();
+  store.expire_request_records(20);
+  store.wait_for_maintenance();
+  EXPECT_EQ(store.read_record(make_timed_key(10)), "result");
+  hold.reset();
+  store.wait_for_maintenance();
+  EXPECT_EQ(store.read_record(make_timed_key(10)), std::nullopt);
+}
+
 TEST(RequestStoreTest, MissingFileIsCorruption) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "records";
