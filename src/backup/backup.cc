@@ -60,14 +60,24 @@ std::optional<DeltaBase> read_delta_base(const fs::path& base_directory) {
   return DeltaBase{.checkpoint = link->checkpoint, .needs_all_records = link->has_legacy_requests};
 }
 
+// A delta has only what the log has written, so it would never replace a page that a repair has corrected.
+bool may_hold_wrong_data(ClusterClient& cluster, const std::vector<Source>& sources, const DeltaBase& base) {
+  return std::ranges::any_of(sources, [&](const Source& source) {
+    const auto reply = cluster.try_call(source.name, node::snapshot_protocol::DescribeRepairs{});
+    return reply && reply->wrong_data_index >= base.checkpoint.position.index;
+  });
+}
+
 CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& options,
                              const fs::path& directory) {
-  const std::optional<DeltaBase> delta_base =
+  std::optional<DeltaBase> delta_base =
       options.base_directory.empty() ? std::nullopt : read_delta_base(options.base_directory);
   const std::string& node_name = options.node_name;
   ClusterClient cluster(config);
   std::vector<Source> sources =
       node_name.empty() ? cluster.find_sources() : cluster.find_sources({config.get_node(node_name).name});
+  const bool is_base_suspect = delta_base && may_hold_wrong_data(cluster, sources, *delta_base);
+  if (is_base_suspect) delta_base.reset();
   const Index min_index = cluster.get_read_index(sources);
   if (!node_name.empty()) sources = {choose_source(sources, node_name)};
 
@@ -92,7 +102,10 @@ CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& opt
   };
   if (std::optional<CopyResult> result = delta_base ? copy_first_source(delta_base) : std::nullopt)
     return std::move(*result);
-  if (!options.base_directory.empty()) {
+  if (is_base_suspect) {
+    report_step("warning: a node has had wrong data, which {} may hold; writing a full backup",
+                options.base_directory.string());
+  } else if (!options.base_directory.empty()) {
     report_step(
         "warning: no node has the changes since {}, as after an upgrade or in another cluster; writing a "
         "full backup",
@@ -168,7 +181,9 @@ BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& option
                         "this one has",
                         fmt::join(result.losses, "; ")));
       },
-      options.base_directory);
+      options.base_directory,
+      // The node holds the same pages, and a backup of them is better than none.
+      [&](const std::string& description) { result.inconsistency = description; });
   return result;
 }
 

@@ -28,7 +28,8 @@ struct CopyResult {
 
 struct BackupResult {
   Manifest manifest;
-  std::vector<std::string> losses;  // See CopyResult.
+  std::vector<std::string> losses;           // See CopyResult.
+  std::optional<std::string> inconsistency;  // Of the b-trees, whose pages have valid checksums.
 };
 
 // Writes a node's state to `directory`. The copy of a running node holds every write that was acknowledged

@@ -80,16 +80,16 @@ void verify_pages(const fs::path& pages_directory) {
 
 // SQLite reads one page at a time, in the order of the trees. That takes a day for 2 TB, so this check needs
 // a file that read_backup_file has left in the operating system's cache.
-void check_trees(const fs::path& directory) {
+void check_trees(const fs::path& directory, const InconsistencyHandler& on_inconsistency) {
   const uint64_t max_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 2;
   if (fs::file_size(directory / execution::kPagesDirectoryName / storage::kDatabaseFileName) > max_bytes)
     return report_step("skipping the check of the b-trees, since the database exceeds half of the memory");
-  // The checksums are valid, so the node holds the same pages, and a backup of them is better than none.
   if (const auto damage = open_checkpoint(directory).find_damage(/*checks_indexes=*/false))
-    report_step("warning: the database is inconsistent, and so is its backup: {}", *damage);
+    on_inconsistency(*damage);
 }
 
-Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::path& base_directory) {
+Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::path& base_directory,
+                     const InconsistencyHandler& on_inconsistency) {
   FileSystem& file_system = get_posix_file_system();
   const bool is_incremental = node::is_state_delta(directory);
   const fs::path pages_name = is_incremental ? node::kPageDeltaDirectoryName : execution::kPagesDirectoryName;
@@ -119,7 +119,7 @@ Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::p
     }
     file_system.flush_directory(directory / subdirectory);
   }
-  if (!is_incremental) check_trees(directory);
+  if (!is_incremental) check_trees(directory, on_inconsistency);
   write_checked_file(file_system, directory / kManifestName, kBackupFormatVersion, encode(manifest));
   return manifest;
 }
@@ -136,11 +136,15 @@ uint64_t Manifest::compute_hash() const {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
+void throw_inconsistency(const std::string& description) {
+  throw CorruptionError("the database is inconsistent: " + description);
+}
+
 Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state,
-                      const fs::path& base_directory) {
+                      const fs::path& base_directory, const InconsistencyHandler& on_inconsistency) {
   OutputDirectory output(directory);
   const int64_t min_time_us = write_state(output.get_path());
-  Manifest manifest = seal_backup(output.get_path(), min_time_us, base_directory);
+  Manifest manifest = seal_backup(output.get_path(), min_time_us, base_directory, on_inconsistency);
   output.remove_lock_file();
   output.keep_contents();
   return manifest;

@@ -48,13 +48,17 @@ struct Manifest {
   const BaseReference* find_base() const { return link && link->base ? &*link->base : nullptr; }
 };
 
+using InconsistencyHandler = std::function<void(const std::string& description)>;
+[[noreturn]] void throw_inconsistency(const std::string& description);
+
 // Has `write_state` fill `directory`, verifies that state and writes its manifest. `directory` must be
 // missing or empty, and after an exception it is so again. The manifest's time is no earlier than the one
 // that `write_state` returns, in microseconds. If it writes a delta, that is from the backup in
-// `base_directory`.
+// `base_directory`. A backup with inconsistent b-trees stays unless `on_inconsistency` throws.
 Manifest write_backup(const std::filesystem::path& directory,
                       absl::FunctionRef<int64_t(const std::filesystem::path&)> write_state,
-                      const std::filesystem::path& base_directory = {});
+                      const std::filesystem::path& base_directory = {},
+                      const InconsistencyHandler& on_inconsistency = throw_inconsistency);
 
 // Throws StorageError if `directory` is not a complete backup in a format that this release reads.
 Manifest read_manifest(const std::filesystem::path& directory);

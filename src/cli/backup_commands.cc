@@ -130,10 +130,15 @@ void add_backup_command(CLI::App& app) {
   CLI::App& command =
       add_command(app, "backup", "Take a consistent, verified backup of a running cluster",
                   "quorate backup --config cluster.toml --output /backups/2026-04-15", [options] {
-                    const auto [manifest, losses] =
+                    const auto [manifest, losses, inconsistency] =
                         backup::back_up_node(load_source_cluster(*options), *options, options->output_path);
                     print_backup(manifest, options->output_path);
                     throw_if_incomplete("backup", losses);
+                    if (!inconsistency) return;
+                    throw std::runtime_error(fmt::format(
+                        "the backup is written, but is inconsistent, like the node's database: {}. Keep your "
+                        "earlier backups, and run `quorate verify`",
+                        *inconsistency));
                   });
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--output", options->output_path, "A missing or empty directory")->required();

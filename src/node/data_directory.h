@@ -87,9 +87,6 @@ class DataDirectory {
   // Whether the directory is a file copy whose pages no peer has confirmed. See CopyCheck.
   bool is_unchecked_copy() const { return is_unchecked_copy_; }
   void clear_unchecked_copy() const;
-  // Whether the node must serve no clients for that reason. A waiver lasts until the process ends.
-  bool is_awaiting_copy_check() const { return is_unchecked_copy_ && !is_copy_check_waived_; }
-  void waive_copy_check() const { is_copy_check_waived_ = true; }
 
   // The last index at which some node is known to have had wrong data under valid checksums, or 0. A backup
   // from up to then may hold that data.
@@ -116,7 +113,6 @@ class DataDirectory {
   boost::interprocess::file_lock lock_;
   bool has_installed_snapshot_ = false;
   mutable std::atomic<bool> is_unchecked_copy_ = false;
-  mutable std::atomic<bool> is_copy_check_waived_ = false;
   mutable std::mutex wrong_data_mutex_;
 };
 

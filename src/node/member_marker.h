@@ -23,8 +23,9 @@ class MemberMarker {
   // failure.
   void record_membership(consensus::ClusterId cluster_id, const consensus::Membership& membership,
                          Index flushed_index) const;
-  // Removes the file if it proves that the data was deleted, and not moved, unless the cluster file is outdated. Must
-  // precede DataDirectory, which creates a missing directory and files in it. Logs a warning on failure.
+  // Removes the file if it proves that the data was deleted, and not moved, unless the cluster file is
+  // outdated. Must precede DataDirectory, which creates a missing directory and files in it. Logs a warning
+  // on failure.
   void remove_file_if_wiped() const;
 
  private:

@@ -39,6 +39,7 @@ Node::Node(FileSystem& file_system, const ClusterConfig& config, const std::stri
   check_environment(data_directory);
   directory_->persist_damage_count();
   storage::set_is_repair_possible(has_peers);
+  storage::set_is_awaiting_copy_check(directory_->is_unchecked_copy());
   set_fatal_error_handler(handle_failure);
   execution::install_crash_handler();
   try {

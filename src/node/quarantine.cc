@@ -37,7 +37,8 @@ void Quarantine::copy_files(std::span<const fs::path> paths, const std::string& 
   const fs::path incident = begin_copy();
   for (const fs::path& path : paths) {
     const std::unique_ptr<File> source = file_system_.open_file(path, Caching::kBuffered);
-    const std::unique_ptr<File> target = file_system_.open_file(incident / path.filename(), Caching::kBuffered);
+    const std::unique_ptr<File> target =
+        file_system_.open_file(incident / path.filename(), Caching::kBuffered);
     std::string buffer(kMiB, '\0');
     for (uint64_t offset = 0; offset < source->get_size(); offset += buffer.size()) {
       const size_t byte_count = storage::read_around_bad_sectors(*source, offset, buffer);

@@ -17,6 +17,7 @@ constexpr auto kPageRepairTimeout = std::chrono::seconds(3);
 std::atomic<bool> is_damaged = false;
 std::atomic<bool> has_repairable_damage = false;
 std::atomic<bool> has_repair_source = false;
+std::atomic<bool> has_unchecked_pages = false;
 std::atomic<size_t> last_message_hash = 0;
 
 prometheus::Counter& get_damaged_read_counter() {
@@ -168,6 +169,14 @@ void run_tolerating_damage(absl::FunctionRef<void()> work) {
   } catch (const CorruptionError& error) {
     report_damage(error);
   }
+}
+
+void set_is_awaiting_copy_check(bool is_awaiting) {
+  has_unchecked_pages = is_awaiting;
+}
+
+bool is_awaiting_copy_check() {
+  return has_unchecked_pages;
 }
 
 void set_is_repair_possible(bool is_possible) {

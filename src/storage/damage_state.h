@@ -56,13 +56,18 @@ void run_tolerating_damage(absl::FunctionRef<void()> work);
 // From now on, `wake_repairer` is called for each new damaged page, and the earlier ones are new again. It
 // must not block.
 void set_page_repairer(std::function<void()> wake_repairer);
-// Of `tried_pages`, only `unrepaired_pages` are still damaged. No peer has `lost_pages` intact, so the new ones
-// among them do not count for is_awaiting_repair, until the next set_is_repair_possible.
+// Of `tried_pages`, only `unrepaired_pages` are still damaged. No peer has `lost_pages` intact, so the new
+// ones among them do not count for is_awaiting_repair, until the next set_is_repair_possible.
 void end_page_repair(const PageSet& tried_pages, const PageSet& unrepaired_pages,
                      const PageSet& lost_pages = {});
 // Reports `error`, and waits a few seconds for the repairer's first attempt. Returns whether that has
 // succeeded. Otherwise the read counts as failed.
 bool wait_for_page_repair(const DamagedPageError& error);
+
+// Whether the pages are a file copy that may mix checkpoints. The node serves no client until a peer has
+// confirmed them. False at first.
+void set_is_awaiting_copy_check(bool is_awaiting);
+bool is_awaiting_copy_check();
 
 // Whether a peer may have an intact copy. False at first.
 void set_is_repair_possible(bool is_possible);

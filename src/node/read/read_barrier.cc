@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "node/interrupt.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 
@@ -56,7 +57,8 @@ void ReadBarrier::set_first_readable_index(std::optional<Index> index) {
 }
 
 bool ReadBarrier::is_readable(Index index) const {
-  return first_readable_index_ && applied_index_ >= std::max(index, *first_readable_index_);
+  return first_readable_index_ && !storage::is_awaiting_copy_check() &&
+         applied_index_ >= std::max(index, *first_readable_index_);
 }
 
 void ReadBarrier::release_reads(std::unique_lock<std::mutex> lock) {
@@ -74,6 +76,7 @@ void ReadBarrier::release_reads(std::unique_lock<std::mutex> lock) {
 
 void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
   static auto& gauge = metrics::get_gauge("quorate_waiting_reads", "Reads that wait for an index");
+  release_reads(std::unique_lock(mutex_));  // The check of a copy ends without a notification.
   size_t waiting_count = 0;
   std::vector<std::pair<OnPassed, Error>> expired;
   // Returns true if no read is left.

@@ -22,8 +22,8 @@ struct Replacements {
   storage::PageSet lost_pages;  // Every donor has answered, and has them damaged too.
 };
 
-// Like fetch_pages, for pages that the owner has damaged. It also takes a page that no summary vouches for, if
-// that has the damaged page's checksum. Blocks for four seconds at most.
+// Like fetch_pages, for pages that the owner has damaged. It also takes a page that no summary vouches for,
+// if that has the damaged page's checksum. Blocks for four seconds at most.
 Replacements fetch_replacements(RpcEndpoint& rpc, NodeId owner_id,
                                 const storage::DatabaseFile::Checkpoint& checkpoint,
                                 std::span<const NodeId> donor_ids, std::vector<storage::PageNumber> numbers);

@@ -165,7 +165,8 @@ void SnapshotFetcher::restart_if_differences_are_corrected() {
       !damage.unrepaired_pages.is_empty() ||
       !correct_pages(transfer_parts_, damage.differing_pages, /*needs_all=*/true))
     return;
-  const RestartTurn turn = wait_for_repair_turn(engine_.get_replica().get_checkpointer().get_checkpoint_index());
+  const RestartTurn turn =
+      wait_for_repair_turn(engine_.get_replica().get_checkpointer().get_checkpoint_index());
   record_wrong_data();
   spdlog::warn("restarting to use the corrected pages");
   restart_process_();
@@ -173,7 +174,7 @@ void SnapshotFetcher::restart_if_differences_are_corrected() {
 
 // An unchecked copy has given no backup.
 void SnapshotFetcher::record_wrong_data() {
-  if (!directory_.is_awaiting_copy_check())
+  if (!storage::is_awaiting_copy_check())
     directory_.record_wrong_data(engine_.get_replica().get_commit_index());
 }
 

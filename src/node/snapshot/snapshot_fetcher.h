@@ -83,7 +83,7 @@ class SnapshotFetcher {
   TimePoint next_space_report_at_;
   std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
   bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
-  int failed_search_count_ = 0;  // Consecutive searches that found no intact source for a repair.
+  int failed_search_count_ = 0;     // Consecutive searches that found no intact source for a repair.
   bool had_intact_source_ = false;  // At the last such search.
   TimePoint next_repair_checkpoint_at_;
   std::set<NodeId> refusing_source_ids_;  // Sources that have refused to send their damaged records.

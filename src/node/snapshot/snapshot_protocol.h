@@ -241,7 +241,8 @@ struct Request {
   uint64_t copy_id = 0;  // Ignored by the requests that open a session.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
                QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction, OpenDelta, ComparePages,
-               ReadFreePages, DonatePages, FindUnchangedPages, HashState, StartVerification, ResumeCopy, ReadStoredPages, DescribeRepairs>
+               ReadFreePages, DonatePages, FindUnchangedPages, HashState, StartVerification, ResumeCopy,
+               ReadStoredPages, DescribeRepairs>
       body;
 };
 

@@ -195,14 +195,14 @@ std::optional<protocol::SourceState> SnapshotSource::answer_peer(NodeId, uint64_
   return describe_state();
 }
 
-std::optional<std::vector<std::string>> SnapshotSource::answer_peer(NodeId, uint64_t,
-                                                                    const protocol::ReadStoredPages& request) {
+std::optional<std::vector<std::string>> SnapshotSource::answer_peer(
+    NodeId, uint64_t, const protocol::ReadStoredPages& request) {
   if (request.numbers.size() > protocol::kChunkBytes / storage::kPageBytes) return std::nullopt;
   return storage::read_unchecked_pages(replica_.get_pages().get_file(), request.numbers);
 }
 
-std::optional<protocol::DescribeRepairs::Reply> SnapshotSource::answer_peer(NodeId, uint64_t,
-                                                                            const protocol::DescribeRepairs&) {
+std::optional<protocol::DescribeRepairs::Reply> SnapshotSource::answer_peer(
+    NodeId, uint64_t, const protocol::DescribeRepairs&) {
   return {{describe_state().is_current, RestartTurn::is_announced(), directory_.read_wrong_data_index()}};
 }
 
@@ -245,7 +245,7 @@ std::optional<protocol::QueryDamage::Reply> SnapshotSource::answer_peer(NodeId, 
   using enum protocol::QueryDamage::Reply;
   if (Clock::now() < stalled_until_ || replica_.get_checkpointer().get_disk_wait() > kMaxCheckpointStall)
     return kStalled;
-  return storage::has_damage() || directory_.is_awaiting_copy_check() ? kDamaged : kIntact;
+  return storage::has_damage() || storage::is_awaiting_copy_check() ? kDamaged : kIntact;
 }
 
 std::optional<bool> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::RetainLog& request) {

@@ -64,7 +64,7 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
   if (core != nullptr) {
     sample_consensus(*core);
     sample_refusal(now);
-    sample_.can_serve = has_master && core->can_serve_reads() &&
+    sample_.can_serve = has_master && core->can_serve_reads() && !storage::is_awaiting_copy_check() &&
                         sample_.applied_index + kMaxServingLagCount >= sample_.commit_index;
     sample_votes(*core, now);
   }

@@ -39,7 +39,8 @@ CopyCheck::Result CopyCheck::compare_pages(PageNumber page_count) {
     if (!step || !step->wrong_pages.is_empty()) {
       if (!wait_for_peer()) {
         spdlog::warn(
-            "no peer can check the pages of this copy. If it was made while the node ran, it may mix pages of "
+            "no peer can check the pages of this copy. If it was made while the node ran, it may mix pages "
+            "of "
             "different times; restore a backup instead");
         return result;
       }

@@ -82,13 +82,14 @@ void Verifier::check_copied_pages() {
           .compare_pages(static_cast<PageNumber>(byte_count / storage::kPageBytes));
   if (!wrong_pages.is_empty()) {
     spdlog::warn("{} pages of this copy differ from those of its peers", wrong_pages.get_page_count());
-    storage::report_differing_pages(wrong_pages);
-  } else if (is_complete) {
+    return storage::report_differing_pages(wrong_pages);
+  }
+  if (is_complete) {
     directory_.clear_unchecked_copy();
   } else {
     spdlog::warn("all peers are copies with other page layouts, so none can check the pages of this copy");
-    directory_.waive_copy_check();
   }
+  storage::set_is_awaiting_copy_check(false);
 }
 
 // A pass over a large file can outlast the process, so it starts at a random page.

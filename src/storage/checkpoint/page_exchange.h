@@ -29,12 +29,12 @@ std::vector<PageNumber> find_unchanged_pages(const DatabaseFile& file, const Che
 DonatedPages donate_pages(DatabaseFile& file, const CheckpointMetadata& requested,
                           std::vector<PageNumber> numbers);
 
-// Returns the bytes of each of `numbers`, even if they fail their checksum: none for a page that is not in use,
-// and zeros for an unreadable one.
+// Returns the bytes of each of `numbers`, even if they fail their checksum: none for a page that is not in
+// use, and zeros for an unreadable one.
 std::vector<std::string> read_unchecked_pages(DatabaseFile& file, std::span<const PageNumber> numbers);
 
-// Returns `candidate` with the trailer of `damaged_page`, if that trailer's checksum proves that these are the
-// contents which page `number` has at `checkpoint`. That needs neither summaries nor a common layout.
+// Returns `candidate` with the trailer of `damaged_page`, if that trailer's checksum proves that these are
+// the contents which page `number` has at `checkpoint`. That needs neither summaries nor a common layout.
 std::optional<AlignedPage> match_damaged_page(const DatabaseFile::Checkpoint& checkpoint, PageNumber number,
                                               ConstPageSpan damaged_page, ConstPageSpan candidate);
 

@@ -1,5 +1,7 @@
 #include "storage/pages/spilled_pages.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -28,8 +30,8 @@ bool SpilledPages::try_read_page(PageNumber number, Ordinal ordinal, PageSpan ou
   const Version* version = find_version(number, ordinal);
   if (version == nullptr) return false;
   if (version->slot == kDamagedSlot) {
-    throw SqlException({sqlstate::kDataCorrupted,
-                        fmt::format("the version of page {} that this snapshot reads is damaged", number)});
+    throw SqlException(sqlstate::kDataCorrupted,
+                       fmt::format("the version of page {} that this snapshot reads is damaged", number));
   }
   const uint64_t offset = uint64_t{version->slot} * kPageBytes;
   lock.unlock();
