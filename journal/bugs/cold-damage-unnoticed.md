@@ -12,4 +12,4 @@
 This stays open. Such a file is byte for byte one that another committed write could have produced, so no check of the node's own files can reject it. A keyed checksum would stop an edit, but not faulty memory, which changes the page before it is summed.
 Only a peer can tell. A periodic comparison shortens the exposure, and `quorate verify` is one. Ending it takes executing every read on a second node, whereas the interface has a read run on the node that receives it, and a `session` read wait for no network.
 
-- Test, expected to fail: `test_row_that_was_altered_under_a_valid_checksum_is_not_served`.
+- Test, expected to fail: `test_row_that_was_altered_under_a_valid_checksum_is_not_served` in `tests/known_bugs/test_known_storage_bugs.py`.

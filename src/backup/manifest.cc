@@ -1,5 +1,6 @@
 #include "backup/manifest.h"
 
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -84,8 +85,15 @@ void check_trees(const fs::path& directory, const InconsistencyHandler& on_incon
   const uint64_t max_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 2;
   if (fs::file_size(directory / execution::kPagesDirectoryName / storage::kDatabaseFileName) > max_bytes)
     return report_step("skipping the check of the b-trees, since the database exceeds half of the memory");
-  if (const auto damage = open_checkpoint(directory).find_damage(/*checks_indexes=*/false))
-    on_inconsistency(*damage);
+  const auto damage = open_checkpoint(directory).find_damage(/*checks_indexes=*/false);
+  if (!damage) return;
+  // Such pages stay below a damaged one that was dropped. They lose nothing, and no command frees them.
+  const auto is_harmless = [](std::string_view line) {
+    return line.starts_with("*** in database") || line.ends_with(": never used");
+  };
+  if (!std::ranges::all_of(std::vector<std::string_view>(absl::StrSplit(*damage, '\n')), is_harmless))
+    return on_inconsistency(*damage);
+  report_step("warning: the database has unused pages: {}", *damage);
 }
 
 Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::path& base_directory,

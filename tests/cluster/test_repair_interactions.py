@@ -113,7 +113,7 @@ def test_voters_restart_for_their_repairs_in_turn(deploy):
     deployment.run_command("verify", "--in-place", expected_exit_code=1)
     for node in nodes:
         wait_until(lambda: try_query(node, "SELECT * FROM others") == [("other-value",)], "it is repaired")
-    pattern = r"(?m)^(\S+ \S+) .*(?:restarting to use|received a snapshot)[\s\S]*?^(\S+ \S+) .*replayed the log"
+    pattern = r"(?m)^(\S+) .*(?:restarting to use|received a snapshot)[\s\S]*?^(\S+) .*replayed the log"
     earlier, later = sorted(re.search(pattern, node.read_log()[offset:]).groups()
                             for node, offset in zip(nodes, log_offsets))
     assert earlier[1] <= later[0]

@@ -21,7 +21,8 @@ def test_large_temporary_file_closes_without_a_new_thread(deploy, tmp_path):
     node, faults = start_faulty_node(deploy, tmp_path)
     with node.connect() as client:
         client.execute("BEGIN")
-        client.execute(f"DECLARE pages SCROLL CURSOR FOR SELECT repeat('x', 100000) FROM ({make_series(120)}) s")
+        client.execute("DECLARE pages SCROLL CURSOR FOR "
+                       f"SELECT repeat('x', 100000) FROM ({make_series(120)}) s")
         client.execute("FETCH ALL FROM pages")
         with faults.refuse_threads():
             client.execute("CLOSE pages")

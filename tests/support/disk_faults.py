@@ -59,7 +59,7 @@ class DiskFaults:
         return self._enable_fault("refused_thread", "*")
 
     def has_injected(self, operation: str) -> bool:
-        """Whether a "flush" or a "read" has hung, or any fault has hit an "asynchronous_read" or a "thread"."""
+        """Whether a "flush" or "read" has hung, or a fault has hit an "asynchronous_read" or a "thread"."""
         return (self._directory / f"injected_{operation}").exists()
 
     @contextlib.contextmanager
