@@ -96,8 +96,7 @@ void check_trees(const fs::path& directory, const InconsistencyHandler& on_incon
   report_step("warning: the database has unused pages: {}", *damage);
 }
 
-Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::path& base_directory,
-                     const InconsistencyHandler& on_inconsistency) {
+Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const std::optional<BaseBackup>& base, const InconsistencyHandler& on_inconsistency) {
   FileSystem& file_system = get_posix_file_system();
   const bool is_incremental = node::is_state_delta(directory);
   const fs::path pages_name = is_incremental ? node::kPageDeltaDirectoryName : execution::kPagesDirectoryName;
@@ -112,8 +111,9 @@ Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const fs::p
   manifest.link = {checkpoint, storage::read_closed_store(directory / execution::kRecordsDirectoryName)
                                    .manifest.legacy_cursor.has_value()};
   if (is_incremental) {
-    const Manifest base = read_manifest_alone(base_directory);
-    manifest.link->base = {base.compute_hash(), base.position, fs::relative(base_directory, directory)};
+    const auto& [base_directory, base_manifest] = base.value();
+    manifest.link->base = {base_manifest.compute_hash(), base_manifest.position,
+                           fs::relative(base_directory, directory)};
     storage::verify_page_delta(file_system, directory / pages_name);
   } else {
     verify_pages(directory / pages_name);
@@ -149,10 +149,10 @@ void throw_inconsistency(const std::string& description) {
 }
 
 Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state,
-                      const fs::path& base_directory, const InconsistencyHandler& on_inconsistency) {
+                      const std::optional<BaseBackup>& base, const InconsistencyHandler& on_inconsistency) {
   OutputDirectory output(directory);
   const int64_t min_time_us = write_state(output.get_path());
-  Manifest manifest = seal_backup(output.get_path(), min_time_us, base_directory, on_inconsistency);
+  Manifest manifest = seal_backup(output.get_path(), min_time_us, base, on_inconsistency);
   output.remove_lock_file();
   output.keep_contents();
   return manifest;

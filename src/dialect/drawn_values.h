@@ -19,7 +19,8 @@ class DrawnValues {
 
   bool is_empty() const { return entries_.empty(); }
   std::optional<int64_t> find_value(std::string_view counter) const;
-  std::optional<int64_t> find_last_value() const;
+  // That of the latest draw.
+  std::optional<std::string> find_last_counter() const;
 
   std::string format_text() const;
   // The inverse of format_text.

@@ -1,6 +1,7 @@
 """A backup does not silently keep pages that are wrong under valid checksums."""
 
 from support.database_file import replace_stored_text
+from support.leaked_pages import back_up_after_drop_of_damaged_table
 from support.small_disk import try_query
 from support.waiting import wait_until
 
@@ -33,7 +34,8 @@ def test_backup_of_an_inconsistent_database_is_written_and_fails(deploy, tmp_pat
     [node] = deployment.nodes
     deployment.start_nodes()
     node.query("CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT);"
-               "INSERT INTO notes VALUES (65, 'a'), (66, 'b'), (67, 'c'); CREATE TABLE others AS SELECT 1 AS id")
+               "INSERT INTO notes VALUES (65, 'a'), (66, 'b'), (67, 'c');"
+               "CREATE TABLE others AS SELECT 1 AS id")
     deployment.stop_node(node)
     # A cell has its size, its rowid, and a record. This puts the rowids out of order.
     replace_stored_text(node, "\x04B\x03\x00\x0fb", "\x04Z\x03\x00\x0fb")
@@ -41,3 +43,8 @@ def test_backup_of_an_inconsistent_database_is_written_and_fails(deploy, tmp_pat
     output = deployment.run_command("backup", "--output", tmp_path / "backup", expected_exit_code=1)
     assert "the backup is written, but is inconsistent" in output
     assert deploy().start_from_backup(tmp_path / "backup").query("SELECT id FROM others") == [(1,)]
+
+
+def test_leaked_pages_fail_no_backup(deploy, tmp_path):
+    back_up_after_drop_of_damaged_table(deploy(), tmp_path / "backup")
+    assert deploy().start_from_backup(tmp_path / "backup").query("SELECT to_regclass('documents')") == [(None,)]

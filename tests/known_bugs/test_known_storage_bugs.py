@@ -1,13 +1,16 @@
 """Known issues of damaged data. Each test states the ideal behavior."""
 
 import contextlib
+import os
 import shutil
+from pathlib import Path
 
 import psycopg
 import pytest
 
 from support.database_file import PAGE_BYTES, find_database_file, replace_stored_text
-from support.small_disk import try_query
+from support.leaked_pages import back_up_after_drop_of_damaged_table
+from support.small_disk import start_damaged_node_on_small_disk, try_query
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue")]
@@ -67,3 +70,24 @@ def test_copy_of_a_single_node_serves_no_pages_of_two_checkpoints(deploy, tmp_pa
         file.write(earlier_bytes[offset:])
     deployment.start_nodes()
     assert try_query(node, "SELECT DISTINCT balance FROM accounts") in (None, [(101,)])
+
+
+def test_pages_below_a_damaged_page_are_freed_with_their_table(deploy, tmp_path):
+    assert "unused pages" not in back_up_after_drop_of_damaged_table(deploy(), tmp_path / "backup")
+
+
+def test_node_with_a_full_disk_serves_reads(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    node = start_damaged_node_on_small_disk(deployment, tmp_path)
+    wait_until(lambda: try_query(node), "c1 serves")
+    # The mount exists only in the node's namespace.
+    filler = Path(f"/proc/{deployment.get_process_id(node)}/root{node.data_directory}/filler")
+    with contextlib.suppress(OSError):
+        filler.write_bytes(bytes(64 * 2**20))
+    for _ in range(80):  # More than a log segment.
+        with contextlib.suppress(psycopg.OperationalError):
+            deployment.nodes[0].query("DELETE FROM notes WHERE CAST(body AS BYTEA) = %b", os.urandom(2**20))
+    wait_until(lambda: "No space left" in node.read_log(), "the disk is full")
+    with node.connect(options="-c quorate.consistency=session", connect_timeout=5) as client:
+        assert client.execute("SELECT body FROM notes").fetchall() == [("stored note",)]
+    assert "restarting" not in node.read_log()

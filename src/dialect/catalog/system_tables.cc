@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/privileges.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/search_path.h"
 #include "dialect/types/conversion.h"
@@ -70,8 +71,14 @@ std::vector<std::string> CatalogContext::list_search_schemas() const {
     names.insert(
         std::ranges::count(names, "pg_temp") != 0 ? std::ranges::find(names, "pg_temp") : names.begin(),
         *name);
-  std::erase_if(
-      names, [&](const std::string& name) { return find_by_name(catalog.get_schemas(), name) == nullptr; });
+  const auto account = std::ranges::find(catalog.get_users(), user, &CatalogEntry::name);
+  const Grantee grantee = account != catalog.get_users().end()
+                              ? make_grantee(*account, role, catalog.get_users())
+                              : Grantee{.role = Role::kAdmin};
+  std::erase_if(names, [&](const std::string& name) {
+    const CatalogEntry* schema = find_by_name(catalog.get_schemas(), name);
+    return schema == nullptr || (get_privileges(*schema, grantee) & kUsage) == 0;
+  });
   return names;
 }
 
