@@ -71,8 +71,7 @@ bool may_hold_wrong_data(ClusterClient& cluster, const std::vector<Source>& sour
 
 CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& options,
                              const fs::path& directory, const std::optional<BaseBackup>& base_backup) {
-  std::optional<DeltaBase> delta_base =
-      base_backup ? find_delta_base(base_backup->manifest) : std::nullopt;
+  std::optional<DeltaBase> delta_base = base_backup ? find_delta_base(base_backup->manifest) : std::nullopt;
   const std::string& node_name = options.node_name;
   ClusterClient cluster(config);
   std::vector<Source> sources =

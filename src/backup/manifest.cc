@@ -96,7 +96,8 @@ void check_trees(const fs::path& directory, const InconsistencyHandler& on_incon
   report_step("warning: the database has unused pages: {}", *damage);
 }
 
-Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const std::optional<BaseBackup>& base, const InconsistencyHandler& on_inconsistency) {
+Manifest seal_backup(const fs::path& directory, int64_t min_time_us, const std::optional<BaseBackup>& base,
+                     const InconsistencyHandler& on_inconsistency) {
   FileSystem& file_system = get_posix_file_system();
   const bool is_incremental = node::is_state_delta(directory);
   const fs::path pages_name = is_incremental ? node::kPageDeltaDirectoryName : execution::kPagesDirectoryName;

@@ -64,7 +64,7 @@ using InconsistencyHandler = std::function<void(const std::string& description)>
 Manifest write_backup(const std::filesystem::path& directory,
                       absl::FunctionRef<int64_t(const std::filesystem::path&)> write_state,
                       const std::optional<BaseBackup>& base = std::nullopt,
- const InconsistencyHandler& on_inconsistency = throw_inconsistency);
+                      const InconsistencyHandler& on_inconsistency = throw_inconsistency);
 
 // Throws StorageError if `directory` is not a complete backup in a format that this release reads.
 Manifest read_manifest(const std::filesystem::path& directory);
