@@ -91,8 +91,8 @@ void check_trees(const fs::path& directory, const InconsistencyHandler& on_incon
   const auto is_harmless = [](std::string_view line) {
     return line.starts_with("*** in database") || line.ends_with(": never used");
   };
-  if (!std::ranges::all_of(std::vector<std::string_view>(absl::StrSplit(*damage, '\n')), is_harmless))
-    return on_inconsistency(*damage);
+  const std::vector<std::string> lines = absl::StrSplit(*damage, '\n');
+  if (!std::ranges::all_of(lines, is_harmless)) return on_inconsistency(*damage);
   report_step("warning: the database has unused pages: {}", *damage);
 }
 

@@ -47,4 +47,5 @@ def test_backup_of_an_inconsistent_database_is_written_and_fails(deploy, tmp_pat
 
 def test_leaked_pages_fail_no_backup(deploy, tmp_path):
     back_up_after_drop_of_damaged_table(deploy(), tmp_path / "backup")
-    assert deploy().start_from_backup(tmp_path / "backup").query("SELECT to_regclass('documents')") == [(None,)]
+    node = deploy().start_from_backup(tmp_path / "backup")
+    assert node.query("SELECT to_regclass('documents')") == [(None,)]

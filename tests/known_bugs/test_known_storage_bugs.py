@@ -88,6 +88,6 @@ def test_node_with_a_full_disk_serves_reads(deploy, tmp_path):
         with contextlib.suppress(psycopg.OperationalError):
             deployment.nodes[0].query("DELETE FROM notes WHERE CAST(body AS BYTEA) = %b", os.urandom(2**20))
     wait_until(lambda: "No space left" in node.read_log(), "the disk is full")
-    with node.connect(options="-c quorate.consistency=session", connect_timeout=5) as client:
+    with node.connect(options="-c quorate.read_consistency=session", connect_timeout=5) as client:
         assert client.execute("SELECT body FROM notes").fetchall() == [("stored note",)]
     assert "restarting" not in node.read_log()

@@ -1,10 +1,10 @@
 """Leaks the pages that only a damaged page refers to."""
 
+import time
 from pathlib import Path
 
 from support.database_file import find_database_file, flip_stored_bit
 from support.deployment import Deployment
-from support.small_disk import try_query
 from support.sql import make_series
 from support.waiting import wait_until
 
@@ -19,6 +19,7 @@ def back_up_after_drop_of_damaged_table(deployment: Deployment, output_directory
     flip_stored_bit(find_database_file(node), "row-250.")
     deployment.start_nodes()
     node.query("DROP TABLE documents")
-    wait_until(lambda: try_query(node, "SELECT count(*) FROM quorate_internal_garbage") == [(0,)],
-               "the pages are free")
+    for _ in range(2):  # The gauge follows a change of the schema within a second.
+        time.sleep(0.6)
+        wait_until(lambda: node.get_metric("quorate_pending_long_changes") == 0, "the pages are free")
     return deployment.run_command("backup", "--output", output_directory)

@@ -41,6 +41,20 @@ bool has_failed_on_damage() {
   return damage.has_failed_page_read || damage.has_damaged_records;
 }
 
+// Whether only pages are damaged, and the received snapshot has them as free. A checkpoint then suffices.
+bool is_all_damage_freed(const DataDirectory& directory, storage::LayoutId layout_id) {
+  storage::Damage damage = storage::get_damage();
+  if (damage.has_damaged_records || damage.has_bad_sector || !damage.differing_pages.is_empty()) return false;
+  const fs::path path = directory.get_incoming_path();
+  const auto manifest = storage::read_manifest(
+      directory.get_file_system(),
+      path / (is_state_delta(path) ? kPageDeltaDirectoryName : execution::kPagesDirectoryName));
+  // With another layout, the page numbers mean other pages.
+  if (manifest.value().metadata.layout_id != layout_id) return false;
+  damage.unrepaired_pages.erase(storage::PageSet::deserialize(manifest->free_pages));
+  return damage.unrepaired_pages.is_empty();
+}
+
 std::string_view get_fetch_reason(const consensus::FetchSnapshot& request) {
   if (!request.has_diverged) return "no log reaches back to this node's";
   return has_failed_on_damage() ? "this node's data is damaged" : "this node's data has diverged";
@@ -277,6 +291,12 @@ SnapshotFetcher::Failure SnapshotFetcher::try_transfer(NodeId source, CopyKinds 
     if (kinds == CopyKinds::kAny || kinds == CopyKinds::kDelta) snapshot = transfer.receive_delta();
     if (!snapshot && kinds != CopyKinds::kDelta) snapshot = transfer.receive_full_copy();
     if (!snapshot) return Failure::kOther;
+    if (!is_stalled && is_all_damage_freed(directory_, engine_.get_replica().get_layout_id())) {
+      client.close_session();
+      discard_transfer();
+      next_repair_checkpoint_at_ = Clock::now();
+      return Failure::kOther;
+    }
     if (!is_stalled) check_log_reaches(snapshot->position.index);
     const RestartTurn turn = wait_for_repair_turn(snapshot->position.index);
     if (!is_stalled) {

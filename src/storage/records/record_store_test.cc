@@ -257,24 +257,23 @@ TEST_F(RecordStoreTest, BitmapsAndPlainKeysOfAnEarlierReleaseMatchAnOrderedSet) 
 }
 
 TEST_F(RecordStoreTest, FlushSetsABitBesideItsDamagedBitmap) {
+  std::vector<std::filesystem::path> bitmap_paths;
   {
     RecordStore store(get_path(), kMemoryBytes);
-    std::vector<RecordWrite> writes;
-    // The bitmaps sort first. The later ones move all other keys out of the first block.
-    for (uint64_t number = 0; number < 200; ++number)
-      writes.push_back({make_number_set_key(number << 16 | 60'000), ""});
-    store.apply({1}, writes);
+    store.apply({1}, std::vector<RecordWrite>{{make_number_set_key(1), ""}});
+    store.flush();
+    bitmap_paths = store.list_data_files();
+    // The store's own state, which it needs to open, then has a later table.
+    store.apply({2}, std::vector<RecordWrite>{{"other", "first"}});
     store.flush();
   }
-  for (const auto& entry : std::filesystem::directory_iterator(get_path())) {
-    if (entry.path().extension() == ".sst")
-      get_posix_file_system().open_file(entry, Caching::kBuffered)->write_at(10, std::string("damage"));
-  }
+  for (const std::filesystem::path& path : bitmap_paths)
+    get_posix_file_system().open_file(path, Caching::kBuffered)->write_at(10, std::string("damage"));
   RecordStore store(get_path(), kMemoryBytes);
-  ASSERT_THROW(store.read_record(make_number_set_key(60'000)), CorruptionError);
-  store.apply({2}, std::vector<RecordWrite>{{make_number_set_key(1), ""}, {"other", "value"}});
+  ASSERT_THROW(store.read_record(make_number_set_key(1)), CorruptionError);
+  store.apply({3}, std::vector<RecordWrite>{{make_number_set_key(2), ""}, {"other", "second"}});
   store.flush();
-  EXPECT_EQ(store.read_record("other"), "value");
+  EXPECT_EQ(store.read_record("other"), "second");
 }
 
 TEST_F(RecordStoreTest, ConsecutiveCommittedJobsTakeLessThanABitEach) {

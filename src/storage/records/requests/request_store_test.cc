@@ -297,10 +297,10 @@ TEST(RequestStoreTest, HoldPostponesExpiry) {
   std::shared_ptr<void> hold = store.hold_request_expiry();
   store.expire_request_records(20);
   store.wait_for_maintenance();
-  EXPECT_EQ(store.read_record(make_timed_key(10)), "result");
+  EXPECT_GT(store.get_request_bytes(), 0);
   hold.reset();
   store.wait_for_maintenance();
-  EXPECT_EQ(store.read_record(make_timed_key(10)), std::nullopt);
+  EXPECT_EQ(store.get_request_bytes(), 0);
 }
 
 TEST(RequestStoreTest, MissingFileIsCorruption) {
