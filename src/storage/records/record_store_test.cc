@@ -257,23 +257,32 @@ TEST_F(RecordStoreTest, BitmapsAndPlainKeysOfAnEarlierReleaseMatchAnOrderedSet) 
 }
 
 TEST_F(RecordStoreTest, FlushSetsABitBesideItsDamagedBitmap) {
-  std::vector<std::filesystem::path> bitmap_paths;
+  constexpr uint64_t kBitmapCount = 12;  // They fill several blocks, of which the store opens with the first.
+  std::filesystem::path table_path;
   {
-    RecordStore store(get_path(), kMemoryBytes);
-    store.apply({1}, std::vector<RecordWrite>{{make_number_set_key(1), ""}});
+    RecordStore store(get_path(), 16 * kMemoryBytes);
+    std::mt19937_64 random(1);
+    std::vector<RecordWrite> writes;
+    for (uint64_t number = 1; number < kBitmapCount << 16; number += 1 + random() % 32)
+      writes.push_back({make_number_set_key(number), ""});
+    store.apply({1}, writes);
     store.flush();
-    bitmap_paths = store.list_data_files();
-    // The store's own state, which it needs to open, then has a later table.
-    store.apply({2}, std::vector<RecordWrite>{{"other", "first"}});
-    store.flush();
+    table_path = std::ranges::max(store.list_data_files(), {},
+                                  [](const auto& path) { return std::filesystem::file_size(path); });
   }
-  for (const std::filesystem::path& path : bitmap_paths)
-    get_posix_file_system().open_file(path, Caching::kBuffered)->write_at(10, std::string("damage"));
+  get_posix_file_system()
+      .open_file(table_path, Caching::kBuffered)
+      ->write_at(std::filesystem::file_size(table_path) / 2, std::string("damage"));
   RecordStore store(get_path(), kMemoryBytes);
-  ASSERT_THROW(store.read_record(make_number_set_key(1)), CorruptionError);
-  store.apply({3}, std::vector<RecordWrite>{{make_number_set_key(2), ""}, {"other", "second"}});
+  ASSERT_THROW(store.scan_records(make_number_set_key(0), make_number_set_key(kBitmapCount << 16), 1 << 20),
+               CorruptionError);
+  std::vector<RecordWrite> writes{{"other", "value"}};
+  for (uint64_t bitmap = 0; bitmap < kBitmapCount; ++bitmap)
+    writes.push_back({make_number_set_key(bitmap << 16), ""});
+  store.apply({2}, writes);
   store.flush();
-  EXPECT_EQ(store.read_record("other"), "second");
+  EXPECT_EQ(store.get_applied_index(), Index{2});
+  EXPECT_EQ(store.read_record("other"), "value");
 }
 
 TEST_F(RecordStoreTest, ConsecutiveCommittedJobsTakeLessThanABitEach) {
