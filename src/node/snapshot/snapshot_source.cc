@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "node/format_versions.h"
+#include "node/snapshot/restart_turn.h"
+#include "storage/bad_sectors.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_data_file.h"
 #include "storage/records/record_delta.h"
@@ -193,6 +195,17 @@ std::optional<protocol::SourceState> SnapshotSource::answer_peer(NodeId, uint64_
   return describe_state();
 }
 
+std::optional<std::vector<std::string>> SnapshotSource::answer_peer(
+    NodeId, uint64_t, const protocol::ReadStoredPages& request) {
+  if (request.numbers.size() > protocol::kChunkBytes / storage::kPageBytes) return std::nullopt;
+  return storage::read_unchecked_pages(replica_.get_pages().get_file(), request.numbers);
+}
+
+std::optional<protocol::DescribeRepairs::Reply> SnapshotSource::answer_peer(
+    NodeId, uint64_t, const protocol::DescribeRepairs&) {
+  return {{describe_state().is_current, RestartTurn::is_announced(), directory_.read_wrong_data_index()}};
+}
+
 std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint64_t,
                                                                     const protocol::ReadLog& request) {
   protocol::ReadLog::Reply reply{describe_state()};
@@ -232,7 +245,7 @@ std::optional<protocol::QueryDamage::Reply> SnapshotSource::answer_peer(NodeId, 
   using enum protocol::QueryDamage::Reply;
   if (Clock::now() < stalled_until_ || replica_.get_checkpointer().get_disk_wait() > kMaxCheckpointStall)
     return kStalled;
-  return storage::has_damage() ? kDamaged : kIntact;
+  return storage::has_damage() || storage::is_awaiting_copy_check() ? kDamaged : kIntact;
 }
 
 std::optional<bool> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::RetainLog& request) {
@@ -406,7 +419,14 @@ std::optional<std::string> SnapshotSource::handle_operation(Session& session,
     session.verified_file_names.insert(request.name);
   }
   std::string bytes(protocol::kChunkBytes, '\0');
-  bytes.resize(file_system.open_file(path, Caching::kBuffered)->read_at(request.offset, bytes));
+  const std::unique_ptr<File> file = file_system.open_file(path, Caching::kBuffered);
+  try {
+    bytes.resize(request.accepts_damage ? storage::read_around_bad_sectors(*file, request.offset, bytes)
+                                        : file->read_at(request.offset, bytes));
+  } catch (const CorruptionError& error) {
+    storage::report_damage(error);
+    return std::nullopt;
+  }
   return bytes;
 }
 
