@@ -11,7 +11,7 @@ from support.waiting import wait_until
 
 ROW_LOCK = "SELECT * FROM accounts WHERE id = 100 FOR UPDATE"
 UPDATE = "UPDATE accounts SET balance = balance + 1 WHERE id = 100"
-CLAIM = "SELECT id FROM accounts WHERE id >= 99 ORDER BY id DESC LIMIT 1 FOR UPDATE"
+CLAIM = "SELECT id FROM {}.accounts WHERE id >= 99 ORDER BY id DESC LIMIT 1 FOR UPDATE"
 
 
 @pytest.fixture
@@ -51,8 +51,9 @@ def wait_for_waiter(cluster):
     (ROW_LOCK, f"UPDATE accounts SET balance = (SELECT min(i) FROM ({make_series(500_000)}) s)"),
     (ROW_LOCK.replace("UPDATE", "KEY SHARE"), "DELETE FROM accounts WHERE id = 100"),
     (ROW_LOCK.replace("UPDATE", "KEY SHARE"), "UPDATE accounts SET id = 200 WHERE id = 100"),
+    (ROW_LOCK, "TRUNCATE accounts"),
     ("LOCK TABLE accounts IN SHARE MODE", "INSERT INTO accounts VALUES (200, 0)")],
-    ids=["row", "implicit_first", "row_100", "long", "deletion", "key", "table"])
+    ids=["row", "implicit_first", "row_100", "long", "deletion", "key", "truncation", "table"])
 def test_write_does_not_pass_a_lock(connection, other, lock, write):
     other.execute("SET lock_timeout = 50")
     with connection.transaction():
@@ -83,11 +84,13 @@ def test_write_without_locks_yields_in_a_deadlock(cluster, connection, other, po
     assert write.result().rowcount == 20
 
 
-@pytest.mark.parametrize("kind, call", [("PROCEDURE claim()", "CALL claim()"),
-                                        ("FUNCTION claim() RETURNS INT LANGUAGE sql", "SELECT claim()")])
+@pytest.mark.parametrize("kind, call", [("PROCEDURE {}()", "CALL {}()"),
+                                        ("FUNCTION {}() RETURNS INT LANGUAGE sql", "SELECT {}()")])
 @pytest.mark.parametrize("policy", ["", "NOWAIT", "SKIP LOCKED"])
-def test_locking_clause_of_an_atomic_command_respects_a_holder(connection, other, kind, call, policy):
-    other.execute(f"CREATE {kind} AS $$ {CLAIM} {policy} $$")
+def test_atomic_command_with_a_locking_clause_respects_a_holder(connection, other, unique_name, kind, call,
+                                                                policy):
+    call = call.format(unique_name)
+    other.execute(f"CREATE {kind.format(unique_name)} AS $$ {CLAIM.format(unique_name)} {policy} $$")
     other.execute("SET lock_timeout = 50")
     with connection.transaction():
         connection.execute(ROW_LOCK)

@@ -393,6 +393,7 @@ def test_timeout_ends_a_wait_and_a_savepoint_recovers(cluster, connection, other
     connection.execute("ROLLBACK TO s")
     wait_for_waiters(cluster, 0)
     assert list_free_ids(other, rows) == [1, 2, 3]
+    other.execute("ROLLBACK")
     connection.execute("COMMIT")
     assert fetch_value(connection, f"SELECT value FROM {rows} WHERE id = 3") == "kept"
 

@@ -5,8 +5,7 @@ import pytest
 
 
 @pytest.mark.xfail(reason="known issue", strict=True, raises=pytest.fail.Exception)
-@pytest.mark.parametrize("statement", ["TRUNCATE {t}", "ALTER TABLE {t} ADD COLUMN note TEXT",
-                                       "SELECT * FROM {t}_locked"])
+@pytest.mark.parametrize("statement", ["ALTER TABLE {t} ADD COLUMN note TEXT", "SELECT * FROM {t}_locked"])
 def test_statement_waits_for_a_row_lock(cluster, connection, table, statement):
     connection.execute(f"INSERT INTO {table} VALUES (1, 'new')")
     connection.execute(f"CREATE VIEW {table}_locked AS SELECT id FROM {table} FOR UPDATE")
