@@ -104,7 +104,7 @@ def test_duplicate_waits_for_the_outcome_of_a_unique_index(node, commits):
     assert node.query("SELECT count(*) FROM codes") == [(3 if commits else 5,)]
 
 
-def test_commit_of_a_load_passes_the_row_lock_of_a_write_that_waits_for_it(node):
+def test_commit_of_a_load_has_a_deadlock_with_a_holder_that_waits_for_it(node):
     node.query(format_parents())
     with (node.connect(autocommit=False) as loader, node.connect(autocommit=False) as writer,
           ThreadPoolExecutor() as executor):
@@ -116,4 +116,4 @@ def test_commit_of_a_load_passes_the_row_lock_of_a_write_that_waits_for_it(node)
             sqlstates = [getattr(commit.exception(timeout=60), "sqlstate", None) for commit in commits]
         finally:
             writer.cancel()
-    assert sqlstates == ["40001", None]
+    assert sqlstates == [None, "40P01"]
