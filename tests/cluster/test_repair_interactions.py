@@ -103,16 +103,20 @@ def test_page_that_all_nodes_have_damaged_does_not_prevent_the_repair_of_records
     assert wait_until(lambda: try_query(node, request), "the retry succeeds") == [("first-result",)]
 
 
-def test_voters_restart_for_their_repairs_in_turn(deploy):
+def test_voters_restart_for_their_repairs_in_turn(deploy, tmp_path):
     deployment = create_stopped_deployment(deploy, ("a1", "a2", "b1", "b2", "c1"))
     nodes = deployment.nodes[-2:]
     for node in nodes:
         replace_stored_text(node, "other-value", "wrong-value")
-    deployment.start_nodes()
+    faults = DiskFaults(tmp_path / "faults")
+    for node in deployment.nodes:
+        deployment.start_node(node, env=faults.environment)
+    wait_until(lambda: all(node.is_healthy() for node in deployment.nodes), "every node serves")
     log_offsets = [len(node.read_log()) for node in nodes]
-    deployment.run_command("verify", "--in-place", expected_exit_code=1)
-    for node in nodes:
-        wait_until(lambda: try_query(node, "SELECT * FROM others") == [("other-value",)], "it is repaired")
+    with faults.delay_reads("*/log/*"):  # Lengthens each restart.
+        deployment.run_command("verify", "--in-place", expected_exit_code=1)
+        for node in nodes:
+            wait_until(lambda: try_query(node, "SELECT * FROM others") == [("other-value",)], "it is right")
     pattern = r"(?m)^(\S+) .*(?:restarting to use|received a snapshot)[\s\S]*?^(\S+) .*replayed the log"
     earlier, later = sorted(re.search(pattern, node.read_log()[offset:]).groups()
                             for node, offset in zip(nodes, log_offsets))

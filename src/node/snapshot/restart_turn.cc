@@ -1,6 +1,8 @@
 #include "node/snapshot/restart_turn.h"
 
 #include <atomic>
+#include <map>
+#include <mutex>
 #include <thread>
 
 namespace quorate::node {
@@ -15,6 +17,15 @@ constexpr Duration kReachableVoterTimeout = std::chrono::seconds(15);
 constexpr Duration kRestartTimeout = std::chrono::seconds(60);
 
 std::atomic<bool> is_restart_announced = false;
+
+std::mutex request_mutex;
+std::map<NodeId, TimePoint> last_request_times;
+
+bool has_recent_request(NodeId peer) {
+  const std::lock_guard lock(request_mutex);
+  const auto found = last_request_times.find(peer);
+  return found != last_request_times.end() && Clock::now() < found->second + kRestartTimeout;
+}
 
 // A voter that does not answer is not current.
 snapshot_protocol::DescribeRepairs::Reply describe_voter(RpcEndpoint& rpc, const RestartTurn::Voter& voter) {
@@ -38,9 +49,9 @@ RestartTurn::RestartTurn(RpcEndpoint& rpc, NodeId self_id, const VoterLister& li
     bool has_turn = is_restart_announced;
     for (const Voter& voter : list_voters()) {
       const auto state = describe_voter(rpc, voter);
-      const Duration timeout = state.is_restart_announced ? kRestartTimeout
-                               : voter.is_reachable       ? kReachableVoterTimeout
-                                                          : kUnreachableVoterTimeout;
+      const Duration timeout = state.is_restart_announced || has_recent_request(voter.id) ? kRestartTimeout
+                               : voter.is_reachable ? kReachableVoterTimeout
+                                                    : kUnreachableVoterTimeout;
       TimePoint& deadline = deadlines[voter.id];
       deadline = std::max(deadline, started_at + timeout);
       if (Clock::now() > deadline || (state.is_current && !state.is_restart_announced)) continue;
@@ -53,6 +64,11 @@ RestartTurn::RestartTurn(RpcEndpoint& rpc, NodeId self_id, const VoterLister& li
 
 RestartTurn::~RestartTurn() {
   is_restart_announced = false;
+}
+
+void RestartTurn::record_request(NodeId peer) {
+  const std::lock_guard lock(request_mutex);
+  last_request_times[peer] = Clock::now();
 }
 
 bool RestartTurn::is_announced() {

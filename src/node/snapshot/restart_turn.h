@@ -23,6 +23,8 @@ class RestartTurn {
 
   // Whether this process has a turn, or asks for one. Thread-safe.
   static bool is_announced();
+  // Notes that `peer` asks for a turn, so that its absence afterwards counts as a restart. Thread-safe.
+  static void record_request(NodeId peer);
 };
 
 }  // namespace quorate::node

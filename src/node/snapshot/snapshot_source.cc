@@ -202,7 +202,8 @@ std::optional<std::vector<std::string>> SnapshotSource::answer_peer(
 }
 
 std::optional<protocol::DescribeRepairs::Reply> SnapshotSource::answer_peer(
-    NodeId, uint64_t, const protocol::DescribeRepairs&) {
+    NodeId peer, uint64_t, const protocol::DescribeRepairs&) {
+  if (!transport::has_only_backup_key(peer)) RestartTurn::record_request(peer);
   return {{describe_state().is_current, RestartTurn::is_announced(), directory_.read_wrong_data_index()}};
 }
 

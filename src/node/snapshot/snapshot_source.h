@@ -102,7 +102,7 @@ class SnapshotSource {
   std::optional<std::vector<std::string>> answer_peer(NodeId, uint64_t,
                                                       const snapshot_protocol::ReadStoredPages& request);
   std::optional<snapshot_protocol::DescribeRepairs::Reply> answer_peer(
-      NodeId, uint64_t, const snapshot_protocol::DescribeRepairs&);
+      NodeId peer, uint64_t, const snapshot_protocol::DescribeRepairs&);
   snapshot_protocol::SourceState describe_state() const;
   Session& add_session(NodeId peer, const std::optional<snapshot_protocol::DeltaBase>& delta_base,
                        storage::PageNumber last_skipped_page = 0);
