@@ -89,6 +89,7 @@ def test_cluster_stopped_at_different_indexes_opens_whole(fixture_cluster):
     shutil.rmtree(emptied_node.data_directory)
     deployment.start_node(emptied_node)
     wait_until(emptied_node.is_healthy, "the emptied node has caught up")
+    assert not re.search("has other effects|has diverged", emptied_node.read_log())
     assert "6 nodes have the same contents" in deployment.run_command("verify")
 
 

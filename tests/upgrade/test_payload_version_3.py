@@ -1,25 +1,19 @@
 """The files of release 2843095 open whole, and give the answers that it gave."""
 
-import contextlib
-
 import pytest
 
 from support.typed_database import check_typed_database
-from support.upgrade_database import (check_log_tail, check_upgrade_database, deploy_fixture_cluster,
-                                      extract_fixture)
+from support.upgrade_database import check_log_tail, check_upgrade_database, extract_fixture
 
 
 @pytest.fixture
-def start_fixture(deploy, tmp_path):
-    with contextlib.ExitStack() as stack:
-        def start_nodes(name):
-            is_cluster = "cluster" in name
-            deployment = stack.enter_context(deploy_fixture_cluster(tmp_path)) if is_cluster else deploy()
-            extract_fixture(name, deployment.config_file.parent)
-            deployment.start_nodes()
-            return deployment
+def start_fixture(deploy_fixture):
+    def start_nodes(name):
+        deployment = deploy_fixture(name)
+        deployment.start_nodes()
+        return deployment
 
-        yield start_nodes
+    return start_nodes
 
 
 @pytest.mark.parametrize("kind", ["stopped_node", "crashed_node", "stopped_cluster", "crashed_cluster"])

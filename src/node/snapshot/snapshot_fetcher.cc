@@ -5,6 +5,7 @@
 #include "base/thread.h"
 #include "node/snapshot/page_correction.h"
 #include "node/snapshot/state_delta.h"
+#include "node/upgrade/earlier_log.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -57,6 +58,7 @@ bool is_all_damage_freed(const DataDirectory& directory, storage::LayoutId layou
 
 std::string_view get_fetch_reason(const consensus::FetchSnapshot& request) {
   if (!request.has_diverged) return "no log reaches back to this node's";
+  if (has_received_earlier_command) return "the log begins with the commands of an earlier release";
   return has_failed_on_damage() ? "this node's data is damaged" : "this node's data has diverged";
 }
 
