@@ -36,7 +36,7 @@ CopyCheck::Result CopyCheck::compare_pages(PageNumber page_count) {
   for (PageNumber begin = 1; begin <= page_count;) {
     const storage::PageRange range{begin, begin + std::min(kPagesPerStep, page_count + 1 - begin)};
     std::optional<Result> step = original_id_ ? compare_range(range, {*original_id_}) : std::nullopt;
-    if (!step || !step->wrong_pages.is_empty()) {
+    if (!step || !step->is_complete || !step->wrong_pages.is_empty()) {
       if (!wait_for_peer()) {
         spdlog::warn(
             "no peer can check the pages of this copy. If it was made while the node ran, it may mix pages "
@@ -93,11 +93,11 @@ std::optional<CopyCheck::Result> CopyCheck::compare_range(storage::PageRange ran
   if (!own_reply.error.empty()) return std::nullopt;
   std::vector<const Reply*> originals;
   std::vector<const Reply*> copies;  // Includes this node.
-  size_t other_copy_count = 0;       // Of other layouts.
+  size_t other_layout_count = 0;
   for (const auto& [id, reply] : hashes) {
     if (!reply.error.empty()) continue;
     if (reply.layout_id != own_reply.layout_id) {
-      other_copy_count += reply.is_unchecked_copy ? 1 : 0;
+      ++other_layout_count;
     } else if (reply.is_unchecked_copy) {
       copies.push_back(&reply);
     } else {
@@ -106,8 +106,9 @@ std::optional<CopyCheck::Result> CopyCheck::compare_range(storage::PageRange ran
     }
   }
   if (originals.empty() && copies.size() == 1) {
-    const bool are_all_copies = other_copy_count > 0 && other_copy_count + 1 == hashes.size();
-    return are_all_copies ? std::optional(Result{.is_complete = false}) : std::nullopt;
+    // Waiting cannot help then. Such peers may be copies that have already confirmed each other.
+    const bool has_own_layout = other_layout_count > 0 && other_layout_count + 1 == hashes.size();
+    return has_own_layout ? std::optional(Result{.is_complete = false}) : std::nullopt;
   }
   Result result;
   for (PageNumber number = range.begin; number < range.end; ++number) {

@@ -12,7 +12,7 @@ class CopyCheck {
  public:
   struct Result {
     storage::PageSet wrong_pages;
-    // False if all reachable peers are copies with other page layouts, as after an upgrade of copies.
+    // False if all reachable peers have other page layouts, as after an upgrade.
     bool is_complete = true;
   };
 

@@ -87,7 +87,7 @@ void Verifier::check_copied_pages() {
   if (is_complete) {
     directory_.clear_unchecked_copy();
   } else {
-    spdlog::warn("all peers are copies with other page layouts, so none can check the pages of this copy");
+    spdlog::warn("all peers have other page layouts, so none can check the pages of this copy");
   }
   storage::set_is_awaiting_copy_check(false);
 }
