@@ -126,3 +126,14 @@ def test_tables_of_a_removed_node_are_dropped(start_cluster):
         master.query("SELECT quorate_remove_node('c2')")
         wait_until(lambda: count_temporary_schemas(master) == 1, "the removed node's schema is dropped")
         assert kept.execute("TABLE staged").fetchall() == [(1,)]
+
+
+def test_restored_cluster_drops_the_objects_of_the_former_nodes(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    with deployment.nodes[0].connect() as connection:
+        connection.execute("CREATE TABLE receipts (id INT); CREATE TEMP VIEW recent AS TABLE receipts")
+        deployment.run_command("backup", "--output", tmp_path / "backup")
+    node = deploy("d1").start_from_backup(tmp_path / "backup")
+    wait_until(lambda: count_temporary_schemas(node) == 0, "the former node's schema is dropped")
+    node.query("DROP TABLE receipts")

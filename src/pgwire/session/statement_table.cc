@@ -7,6 +7,7 @@
 #include "dialect/types/conversion.h"
 #include "pgwire/protocol/bind_message.h"
 #include "pgwire/session/session_statements.h"
+#include "sql/request_ids/former_tables.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -306,7 +307,7 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
       }
     } catch (const SqlException& exception) {
       // A retry gets its first result even after its table or procedure was dropped, so execution decides.
-      if (!statement->parsed.request_id || !exception.get_error().sqlstate.starts_with("42")) throw;
+      if (!statement->parsed.request_id || !sql::may_be_schema_error(exception.get_error())) throw;
       statement->description_error = exception.get_error();
     }
   }

@@ -1,6 +1,7 @@
 #include "sql/request_ids/former_tables.h"
 
 #include "dialect/syntax/table_names.h"
+#include "sql/privilege_check.h"
 #include "sql/request_ids/former_procedures.h"
 
 namespace quorate::sql {
@@ -8,6 +9,8 @@ namespace {
 
 // The history is in records, because a table would appear in sqlite_schema.
 constexpr char kFormerTablesKind = 'n';  // A lower-case name follows in the key.
+// No table has this name.
+constexpr std::string_view kLastChangeName = "quorate_internal_last_change";
 // Limits the work for a statement that fits no schema.
 constexpr size_t kMaxFormerSchemaCount = 100;
 // Limits a record, of which the log entry of the next change has a copy.
@@ -26,7 +29,7 @@ struct FormerColumn {
 
 // The columns that a name had until a schema change.
 struct FormerTable {
-  int64_t version = 0;  // The time of the change in microseconds, raised above the name's previous version.
+  int64_t version = 0;  // See advance_version. It is raised above the name's previous version.
   std::vector<FormerColumn> columns;
 };
 
@@ -41,9 +44,21 @@ FormerTables read_history(TransactionContext& context, std::string_view key) {
   return value ? decode<FormerTables>(*value) : FormerTables();
 }
 
-// Whether the statement does not fit the schema.
-bool is_schema_error(const SqlException& exception) {
-  return exception.get_error().sqlstate.starts_with("42");
+// Orders the changes of different names, which their times cannot: a block has the time of its BEGIN, and the
+// nodes' clocks differ. The changes of one transaction share a version.
+int64_t advance_version(TransactionContext& context) {
+  struct LastChange {
+    int64_t time_us = 0;
+    int64_t version = 0;
+  };
+  const std::string key = make_history_key(kLastChangeName);
+  const std::optional<std::string> value = context.records.read_record(key);
+  const LastChange last = value ? decode<LastChange>(*value) : LastChange();
+  const int64_t time_us = context.inputs.get_time_us();
+  if (time_us == last.time_us) return last.version;
+  const int64_t version = std::max(time_us, last.version + 1);
+  context.records.write_record(key, encode(LastChange{time_us, version}));
+  return version;
 }
 
 // Returns nothing for a view of an earlier release that cannot be read.
@@ -81,7 +96,12 @@ class FormerSchema final : public Schema {
   std::vector<SchemaObject> list_objects() override { return context_.schema.list_objects(); }
   std::optional<CatalogEntry> find_catalog_entry(std::initializer_list<ObjectKind> kinds,
                                                  const std::string& name) override {
-    return context_.schema.find_catalog_entry(kinds, name);
+    std::optional<CatalogEntry> entry = context_.schema.find_catalog_entry(kinds, name);
+    // A search path may have led to a former table.
+    if (!entry && std::ranges::count(kinds, ObjectKind::kTable) != 0 && find_table(name) != nullptr &&
+        context_.schema.find_table(name) == nullptr)
+      return CatalogEntry{.kind = ObjectKind::kTable, .name = name};
+    return entry;
   }
   const EnumType* find_enum(Type type) override { return context_.schema.find_enum(type); }
   bool is_checked_by_sqlite() const override { return false; }
@@ -131,13 +151,15 @@ StatementDescription describe_with_schema(TransactionContext& context, const Sta
 }  // namespace
 
 void retain_table_columns(TransactionContext& context, const std::string& name) {
+  if (is_temporary_object(name)) return;  // No later session can name it.
   const std::vector<FormerColumn> columns = list_columns(context.schema, name);
   if (columns.empty()) return;
   std::string key = make_history_key(name);
   FormerTables history = read_history(context, key);
   const int64_t version =
-      std::max(context.inputs.get_time_us(), history.empty() ? 1 : history.back().version + 1);
-  std::erase_if(history, [&](const FormerTable& former) { return former.columns == columns; });
+      std::max(advance_version(context), history.empty() ? 1 : history.back().version + 1);
+  // An earlier equal entry stays, since it may be the only one that fits the other tables of its time.
+  if (!history.empty() && history.back().columns == columns) history.pop_back();
   while (history.size() >= kMaxFormerSchemaCount || encode(history).size() > kMaxRecordBytes)
     history.erase(history.begin());
   history.push_back({version, columns});
@@ -145,17 +167,23 @@ void retain_table_columns(TransactionContext& context, const std::string& name) 
 }
 
 std::optional<StatementDescription> describe_former_statement(TransactionContext& context,
-                                                              const StatementPlan& plan) {
+                                                              const StatementPlan& plan, std::string_view text) {
   if (!plan.get_parsed().request_id) return std::nullopt;
   FormerSchema schema(context);
   for (size_t undone_count = 0; undone_count <= kMaxFormerSchemaCount; ++undone_count) {
     context.inputs.check_interrupt();
     try {
-      StatementDescription description = describe_with_schema(context, plan, schema);
+      std::optional<StatementPlan> former_plan;
+      if (TextWithPath parts = split_search_path(text); parts.text.size() != text.size()) {
+        const std::string path = remove_unusable_schemas(context, parts.path);
+        parts.path = path;
+        former_plan.emplace(NameQualifier(schema).qualify_names(parts), plan.get_declared_types());
+      }
+      StatementDescription description = describe_with_schema(context, former_plan ? *former_plan : plan, schema);
       description.is_from_former_schema = true;
       return description;
     } catch (const SqlException& exception) {
-      if (!is_schema_error(exception) || !schema.undo_change()) break;
+      if (!may_be_schema_error(exception.get_error()) || !schema.undo_change()) break;
     }
   }
   return std::nullopt;

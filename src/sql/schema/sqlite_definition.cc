@@ -64,6 +64,9 @@ void run_sqlite_alteration(TransactionContext& context, const std::string& table
   const AlterationCheck check(context, object, text);
   const size_t column_count = context.schema.find_table(table)->columns.size();
   const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table).foreign_keys;
+  // A new column can make a name ambiguous, or change what `*` stands for.
+  if (has_token(text, [](const Token& token, const Token&) { return token.is("ADD"); }))
+    retain_table_columns(context, table);
   context.connection.run_as_alter_table([&] { statement.run({}, nullptr); });
   context.schema.clear();
   check.check_result();
