@@ -167,7 +167,8 @@ void retain_table_columns(TransactionContext& context, const std::string& name) 
 }
 
 std::optional<StatementDescription> describe_former_statement(TransactionContext& context,
-                                                              const StatementPlan& plan, std::string_view text) {
+                                                              const StatementPlan& plan,
+                                                              std::string_view text) {
   if (!plan.get_parsed().request_id) return std::nullopt;
   FormerSchema schema(context);
   for (size_t undone_count = 0; undone_count <= kMaxFormerSchemaCount; ++undone_count) {
@@ -179,7 +180,8 @@ std::optional<StatementDescription> describe_former_statement(TransactionContext
         parts.path = path;
         former_plan.emplace(NameQualifier(schema).qualify_names(parts), plan.get_declared_types());
       }
-      StatementDescription description = describe_with_schema(context, former_plan ? *former_plan : plan, schema);
+      StatementDescription description =
+          describe_with_schema(context, former_plan ? *former_plan : plan, schema);
       description.is_from_former_schema = true;
       return description;
     } catch (const SqlException& exception) {

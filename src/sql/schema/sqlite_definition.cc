@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "dialect/syntax/table_names.h"
 #include "sql/long_changes/garbage.h"
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/added_column.h"
