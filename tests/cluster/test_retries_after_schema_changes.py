@@ -76,6 +76,8 @@ def test_retry_whose_literal_no_longer_fits(connection: Connection, unique_name:
     assert run_unnamed(connection, request) == b"7"
     connection.execute(schema_change.format(unique_name))
     assert run_unnamed(connection, request) == b"7"
+    if "RENAME VALUE" not in schema_change:  # See tests/known_bugs/test_known_former_schema.py.
+        assert run_described(connection, request) == b"7"
 
 
 @pytest.mark.parametrize("schema_change", [
