@@ -65,7 +65,9 @@ The review also found that 26% of forked runs were exempt from the progress chec
 | no writes | Rollbacks beyond the fault model left no quorum of disks that can be trusted, so the wait is right. | Every such run must now commit after `trust-disk`, or else after `force-quorum`. No run is exempt. |
 | four runs in 12,000 then failed | Each history had three of six voters, so all six raised the alarm, and both commands refuse such a node. | The manual gives the steps, and the simulator takes them. |
 
-In one of those four, a rolled-back node joined the earlier history just as the site with the later one returned. The checker still reports that, although no commit is lost.
+In one of those four, a rolled-back node joined the earlier history just as the site with the later one returned. No commit was lost, but the alarm was on the wrong side.
+That run's seed was not recorded, and seed 4204 later showed the same. A waiting node fetched from the first peer that replied, which is the nearest. It now fetches only once no new peer has appeared for 0.5 s.
+A history that returns later than that still comes too late, which no rule can prevent.
 
 ## Rejected
 
@@ -76,3 +78,4 @@ In one of those four, a rolled-back node joined the earlier history just as the 
 **Limit.** Resumptions under earlier releases are not in the log. A node that has seen one still compares terms with it, but does not pass it on.
 
 **Tests.** `ForkTest`, `HistoryTest`, and `RandomRunTest.NodesKeepTheCommitsThatTheClusterHasLost`, three of whose 200 seeds lost commits before the fix.
+`CoreTest.DelayedMessageOfAReplacedDiskIsNoConflict` and `CoreTest.SharedVoteForACommitOfAnotherHistoryDoesNotCount` replace two seeds that had been deleted. Each fails without its fix.

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/emulated_network.h"
 #include "consensus/survivors.h"
+#include "consensus/timing.h"
 
 namespace quorate::cli {
 namespace {
@@ -210,6 +211,8 @@ void force_quorum(const QuorumOptions& options) {
       "Keep the removed nodes stopped: out of reach of {0}, they could go on as a second cluster.\n",
       survivors.best_name, survivors.best->log.end.index, fmt::join(survivors.list_absent_members(), ", "));
   require_consent(options);
+  // A node refuses until it has listened for its peers.
+  if (survivors.best->is_discovering) std::this_thread::sleep_for(2 * consensus::kDiscoveryPeriod);
   const Replies result = client.send_action({survivors.best_name}, consensus::ForceQuorum{survivors.names});
   if (result.empty())
     throw std::runtime_error(

@@ -53,8 +53,9 @@ def test_alarm_leads_to_a_cluster_with_the_later_writes(crash_after, deploy, tmp
     for node in deployment.nodes:
         deployment.start_node(node)
     for node in deployment.nodes:
-        wait_until(lambda: (node.get_status() or {}).get("alarm"), f"{node.name} raises an alarm")
-        assert "--salvage" in node.get_status()["alarm"] and node.get_status()["alarm"] in node.read_log()
+        alarm = wait_until(lambda: (node.get_status() or {}).get("alarm"), f"{node.name} raises an alarm")
+        assert "--salvage" in alarm
+        wait_until(lambda: alarm in node.read_log(), f"{node.name} logs the alarm")  # On another thread.
     report = deployment.run_command("status", "--json", expected_exit_code=1)
     assert all(node["alarm"] for node in json.JSONDecoder().raw_decode(report)[0]["nodes"])
     for node in deployment.nodes:
