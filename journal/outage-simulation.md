@@ -21,4 +21,4 @@ Seeds 0 to 999, with one fix removed at a time, at the commit that added this fi
 The last bug did not show in 400 seeds until the runs drew slow links, and gave two sites the same fate more often.
 
 The runs also found two gaps in the first fixes. A node accepted `force-quorum` before the first notice had reached it (seed 715). And with one site wiped and another rolled back, 27 of 10,000 seeds
-lost writes or repeated a term, although the nodes with the writes were only replaying.
+lost writes or repeated a term, although the nodes with the writes were only replaying. With [the witness](witness.md) and its skip of terms, none of seeds 0 to 9,999 fails.
