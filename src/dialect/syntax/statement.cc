@@ -204,6 +204,7 @@ bool has_locking_clause(const TokenCursor& cursor) {
 
 void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
   bool changes_rows = false;
+  bool has_wait_policy = false;
   uint32_t set_index = 0;
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
     const Token& previous = cursor.get_token(index - 1);
@@ -213,13 +214,21 @@ void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
     if (set_index == 0 && token.is("SET")) set_index = index;
     changes_rows |= set_index != 0 || previous.is("DELETE");
     statement.returns_changed_rows |= changes_rows && token.is("RETURNING");
+    statement.has_returning |= token.is("RETURNING");
+    statement.skips_conflicts |= previous.is("DO") && token.is("NOTHING");
+    statement.updates_conflicts |=
+        (previous.is("DO") && token.is("UPDATE")) || (index == 2 && previous.is("OR") && token.is("REPLACE"));
+    statement.calls_nextval |= token.is("(") && previous.is("nextval");
+    has_wait_policy |= statement.locking == Locking::kRows && token.is_any({"NOWAIT", "LOCKED"});
     if (starts_locking_clause(cursor, index - 1)) {
       statement.locking = Locking::kRows;
+      statement.waits_for_update_lock |= token.is_any({"UPDATE", "NO"});
     } else if (token.is("(") && previous.is_identifier() &&
                to_lower(previous.text).find("_advisory_") != std::string::npos) {
       statement.locking = std::max(statement.locking, Locking::kAdvisory);
     }
   }
+  statement.waits_for_update_lock &= !has_wait_policy;
   if (set_index != 0) classify_assignments(cursor, set_index, statement);
 }
 
@@ -392,7 +401,9 @@ bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
 }
 
 std::optional<Operand> read_operand(TokenCursor& cursor) {
-  const bool has_parentheses = cursor.accept_token("(");  // As pgJDBC writes a parameter in a simple query.
+  // As pgJDBC writes a parameter in a simple query, and EXECUTE an argument.
+  size_t depth = 0;
+  while (cursor.accept_token("(")) ++depth;
   const Token& token = cursor.peek_token();
   Operand operand;
   int64_t integer = 0;
@@ -408,10 +419,11 @@ std::optional<Operand> read_operand(TokenCursor& cursor) {
     return std::nullopt;
   }
   cursor.read_token();
-  if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
-  if (has_parentheses && !cursor.accept_token(")")) return std::nullopt;
-  if (has_parentheses && cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
-  return operand;
+  for (;; --depth) {
+    if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
+    if (depth == 0) return operand;
+    if (!cursor.accept_token(")")) return std::nullopt;
+  }
 }
 
 bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {

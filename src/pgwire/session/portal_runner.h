@@ -17,6 +17,8 @@ class PortalRunner {
   bool is_receiving_copy_data() const { return is_receiving_copy_data_; }
 
  private:
+  bool must_await_deferred_statements(const sql::ParsedStatement& parsed) const;
+  Task<> finish_deferred_work_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
   bool must_wait(const sql::ParsedStatement& parsed);
   Task<> wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
   bool must_run_open_queries(sql::StatementKind next_kind) const;
@@ -27,7 +29,7 @@ class PortalRunner {
   bool must_confirm_login(sql::StatementKind kind) const;
   Task<> confirm_login(sql::StatementKind kind);
   Task<> confirm_login_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
-  Task<std::string> hash_password(const PreparedStatement& statement);
+  Task<> hash_password(const PreparedStatement& statement, sql::Statement& logged);
   // Returns the statement to defer for `copy`.
   Task<sql::Statement> run_copy_input(const PreparedStatement& prepared, sql::Statement copy);
   Task<> receive_copy_data(const PreparedStatement& statement, std::shared_ptr<CopyInput> input,
