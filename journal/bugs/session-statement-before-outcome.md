@@ -13,4 +13,4 @@
   - A commit with a new held cursor is not pipelined, a `COMMIT` with a reply slot always resolves it, and a description waits for the pipeline. A failed fetch makes its cursor give 55000.
   - The session looks for `COMMIT` in what an error skips, and then ends the block as if the commit had met the error.
 - Cost: A write before such a statement runs on its node first, so its commit can get 40001. A `FETCH` waits for the connection's earlier commands.
-- Test: `tests/cluster/test_session_scripts.py` generates scripts, and compares them sent singly, pipelined and as queries. All three seeds fail on 0.4.0.
+- Test: `tests/cluster/test_session_scripts.py` generates scripts, and compares them sent singly, pipelined and as queries. All six seeds fail on 0.4.0. It also found that the first fix missed a `COMMIT` that waits for a failing statement behind a savepoint.

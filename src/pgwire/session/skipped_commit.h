@@ -11,6 +11,8 @@ namespace quorate::pgwire {
 class SkippedCommitFinder {
  public:
   void add_statement(std::string_view text);
+  // A cancel request, or the error of a deferred statement, can skip the statement of an Execute message.
+  void start_execution(sql::StatementKind kind) { has_commit_ = kind == sql::StatementKind::kCommit; }
   // Both ignore a malformed `body`, as for any skipped message.
   void add_parse_message(std::string_view body);
   void add_bind_message(std::string_view body, StatementTable& statements);
