@@ -57,6 +57,9 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
                                       ? context.schema.get_counter_options(first_counter)
                                       : SequenceOptions();
   const int64_t step_count = context.inputs.draw_sequence_value(state.counter, key);
+  DrawnValues& step_counts = context.sequences.drawn_step_counts;
+  if (step_count > step_counts.find_value(state.counter).value_or(0))
+    step_counts.record_value(state.counter, step_count, /*is_drawn=*/true);
   const std::optional<int64_t> value = options.advance_value(state.offset, step_count);
   if (!value) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
@@ -225,9 +228,12 @@ int64_t get_restart_offset(int64_t value, const SequenceOptions& options) {
 int64_t read_last_offset(TransactionContext& context, const std::string& first_counter) {
   const SequenceState& state = get_state(context, first_counter);
   const std::optional<std::string> record = context.records.read_record(make_sequence_key(state.counter));
-  if (!record) return state.offset;
+  const int64_t step_count =
+      std::max(record ? decode<int64_t>(*record) : 0,
+               context.sequences.drawn_step_counts.find_value(state.counter).value_or(0));
+  if (step_count == 0) return state.offset;
   const SequenceOptions& options = context.schema.get_counter_options(first_counter);
-  return options.advance_value(state.offset, decode<int64_t>(*record))
+  return options.advance_value(state.offset, step_count)
       .value_or(options.increment > 0 ? options.get_maximum() : options.get_minimum());
 }
 

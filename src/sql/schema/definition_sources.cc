@@ -108,8 +108,10 @@ void record_new_object(TransactionContext& context, const SchemaObject& object, 
 }
 
 void record_added_column(TransactionContext& context, const std::string& table, std::string_view text) {
-  record_table_parts(context, context.schema.get_store().synchronize_relation(table),
-                     parse_table_element(text), has_rows(context, table));
+  StoredTable element = parse_table_element(text);
+  element.columns.at(0).is_identity = false;  // add_column has configured its sequence.
+  record_table_parts(context, context.schema.get_store().synchronize_relation(table), element,
+                     has_rows(context, table));
 }
 
 void refresh_whole_rows(TransactionContext& context, const std::string& table) {

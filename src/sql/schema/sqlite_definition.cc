@@ -58,7 +58,8 @@ bool create_object(TransactionContext& context, StatementPlan& plan) {
   return true;
 }
 
-void run_sqlite_alteration(TransactionContext& context, const std::string& table, const std::string& text) {
+void run_sqlite_alteration(TransactionContext& context, const std::string& table, const std::string& text,
+                           absl::FunctionRef<void()> prepare_column) {
   const SchemaObject object = load_table_object(context, table);
   StatementPlan plan(text, {});
   CompiledStatement& statement = plan.compile(context);
@@ -73,8 +74,10 @@ void run_sqlite_alteration(TransactionContext& context, const std::string& table
   check.check_result();
   // After RENAME TO, find_table may return a built-in table of the old name.
   if (!context.schema.list_table_objects(table).empty() &&
-      context.schema.find_table(table)->columns.size() > column_count)
+      context.schema.find_table(table)->columns.size() > column_count) {
+    prepare_column();
     complete_added_column(context, object, earlier_keys, statement.get_translation().added_constraints);
+  }
 }
 
 void run_sqlite_drop(TransactionContext& context, const SchemaObject& object) {

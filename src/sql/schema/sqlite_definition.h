@@ -11,8 +11,10 @@ namespace quorate::sql {
 bool create_object(TransactionContext& context, StatementPlan& plan);
 
 // Runs an ALTER TABLE of `table` with one action: ADD COLUMN, DROP COLUMN or RENAME. The caller updates the
-// catalog.
-void run_sqlite_alteration(TransactionContext& context, const std::string& table, const std::string& text);
+// catalog. `prepare_column` runs before the existing rows get their values of an added column.
+void run_sqlite_alteration(
+    TransactionContext& context, const std::string& table, const std::string& text,
+    absl::FunctionRef<void()> prepare_column = [] {});
 
 // Drops `object` without regard to its dependents. The caller updates the catalog.
 void run_sqlite_drop(TransactionContext& context, const SchemaObject& object);

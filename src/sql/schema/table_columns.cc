@@ -247,14 +247,22 @@ void add_column(TransactionContext& context, const CatalogEntry& table, std::str
   if (context.schema.get_store().find_child(table.oid, ObjectKind::kColumn, column))
     throw_column_error(sqlstate::kDuplicateColumn, table, column, "already exists");
   follow_new_columns(context, table, {&column, 1});
+  // The existing rows draw from the sequence with its options.
+  const auto configure_sequence = [&] {
+    const StoredColumn added = parse_table_element(definition).columns.at(0);
+    if (!added.is_identity) return;
+    context.schema.get_store().synchronize_relation(table.name);
+    configure_identity(context, get_column_entry(context, table, column), added.sequence_options);
+  };
   if (statement.empty()) {
     remove_error_position([&] {
       run_sqlite_alteration(
           context, table.name,
-          fmt::format("ALTER TABLE {} ADD COLUMN {}", quote_identifier(table.name), definition));
+          fmt::format("ALTER TABLE {} ADD COLUMN {}", quote_identifier(table.name), definition),
+          configure_sequence);
     });
   } else {
-    run_sqlite_alteration(context, table.name, std::string(statement));
+    run_sqlite_alteration(context, table.name, std::string(statement), configure_sequence);
   }
   record_added_column(context, table.name, definition);
   // ROLLBACK TO lets an OID be used again.
