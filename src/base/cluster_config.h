@@ -45,7 +45,7 @@ struct ClusterConfig {
   bool allow_plaintext_clients = false;
   bool allow_anonymous_monitoring = false;
   bool allow_single_site = false;
-  bool trust_disks_after_outage = true;
+  bool trust_disks_after_outage = false;
   std::optional<std::chrono::sys_seconds> formation_deadline;
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
