@@ -9,6 +9,7 @@ Each file here records one design decision: the problem, the options that were t
 
 - [reading](reading.md): what was read for the protocol, and what was taken from each source.
 - [recovery](recovery.md): who must answer before a restarted node votes, since its disk may be an old copy.
+- [witness](witness.md): a file in volatile memory shows a disk that is older than its node's last run.
 - [operator-recovery](operator-recovery.md): how an operator ends a wait for a quorum.
 - [election-timing](election-timing.md): the timeouts that let writes resume within a second.
 - [shared-votes](shared-votes.md): followers count votes, which saves remote clients a trip.
@@ -93,6 +94,7 @@ Each file here records one design decision: the problem, the options that were t
 ## SQL dialect
 
 - [translation](translation.md): translating PostgreSQL's SQL for SQLite.
+- [parsed-names](parsed-names.md): names come from the parser, and the searches of tokens that remain.
 - [signatures](signatures.md): PostgreSQL's answer or an error, by resolving every type.
 - [lowering-new-syntax](lowering-new-syntax.md): rewriting the syntax that SQLite lacks.
 - [numeric](numeric.md): exact `NUMERIC`.
@@ -133,6 +135,7 @@ Each file here records one design decision: the problem, the options that were t
 - [upgrades](upgrades.md): changing the semantics of a log that is executed again.
 - [stored-definitions](stored-definitions.md): migrating stored views, triggers and indexes.
 - [upgrade-program](upgrade-program.md): moving the code for earlier releases out of the server.
+- [data-of-defects](data-of-defects.md): what an upgrade does about data that a defect has written.
 
 ## Speed
 
@@ -163,6 +166,7 @@ Each file here records one design decision: the problem, the options that were t
 ## Tests and reviews
 
 - [consensus-testing](consensus-testing.md): planted bugs show that the consensus checks can fail.
+- [outage-simulation](outage-simulation.md): the simulator models replays, reboots and an operator's plans.
 - [fault-tests](fault-tests.md): the history checker for real clusters.
 - [differential-testing](differential-testing.md): comparing answers with PostgreSQL's.
 - [direct-path-tests](direct-path-tests.md): comparing the direct path with SQLite.

@@ -94,8 +94,10 @@ def test_retry_does_not_repeat_a_write_in_a_view(connection, items):
 
 def test_rollback_to_keeps_the_request_id(connection, items):
     block = (f"BEGIN; SAVEPOINT s; SET LOCAL quorate.request_id = '{items}'; ROLLBACK TO s; "
-             f"INSERT INTO {items} (amount) VALUES (1); COMMIT")
-    connection.execute(block)
+             f"INSERT INTO {items} (amount) VALUES (1)")
+    connection.execute(f"{block}; COMMIT")
+    with pytest.raises(errors.InvalidParameterValue):
+        connection.execute(f"{block}; COMMIT")  # A block that arrives whole is rolled back.
     with pytest.raises(errors.InvalidParameterValue):
         connection.execute(block)
     with pytest.raises(errors.InvalidParameterValue):
