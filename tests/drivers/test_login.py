@@ -131,6 +131,10 @@ def test_user_changes_the_password_of_current_user(cluster, connection, unique_n
     "DO $$ BEGIN IF false THEN CREATE ROLE clerk LOGIN PASSWORD 'hidden'; END IF; END $$",
     "DO 'BEGIN ALTER /* the */ USER admin WITH PASSWORD ''hidden''; END'",
     "DO $$ BEGIN EXECUTE format('ALTER ROLE %I PASSWORD %L', 'admin', 'hidden'); END $$",
+    "DO $$ DECLARE q TEXT := format('ALTER ROLE admin PASSWORD %L', 'hidden'); BEGIN EXECUTE q; END $$",
+    "DO $$ DECLARE q TEXT := 'ALTER ROLE admin PASSWORD ''' || 'hidden'''; BEGIN EXECUTE q; END $$",
+    "DO $$ DECLARE q TEXT := 'ALTER USER a PASSWORD ' || quote_literal('hidden'); BEGIN EXECUTE q; END $$",
+    "DO LANGUAGE plpgsql $$ BEGIN EXECUTE 'ALTER ROLE admin PASSWORD ' || quote_literal('hidden'); END $$",
     "CREATE FUNCTION clear() RETURNS INT LANGUAGE sql AS $$ ALTER USER admin PASSWORD 'hidden' $$"])
 def test_nested_password_enters_neither_the_log_nor_the_activity(cluster, connection, statement):
     master = cluster.wait_for_master()
@@ -141,3 +145,12 @@ def test_nested_password_enters_neither_the_log_nor_the_activity(cluster, connec
         connection.execute(statement)
     assert "hidden" not in str(master.query("SELECT query FROM pg_stat_activity"))
     assert connection.execute("SHOW quorate.commit_index").fetchone() == commit_index
+
+
+@pytest.mark.parametrize("statement", [
+    "CREATE TRIGGER {0}_t BEFORE DELETE ON {0} BEGIN SELECT fail('cannot create user without password'); END",
+    "CREATE TYPE {0}_action AS ENUM ('log in', 'alter user password')",
+    "CREATE VIEW {0}_labels AS SELECT 'Create user: the password isn''t set' AS label",
+    "DO $$ BEGIN INSERT INTO {0} (id, value) VALUES (1, 'Create user and reset password'); END $$"])
+def test_message_that_mentions_a_password_is_accepted(connection, table, statement):
+    connection.execute(statement.format(table))
