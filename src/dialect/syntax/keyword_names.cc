@@ -1,5 +1,7 @@
 #include "dialect/syntax/keyword_names.h"
 
+#include "dialect/syntax/statement_parsers.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -60,8 +62,8 @@ bool is_keyword_name(const TokenCursor& cursor, uint32_t index) {
   if (!is_unreserved_keyword(token)) return false;
   const Token& next = cursor.get_token(index + 1);
   if (previous.is(".") || next.is(".") || begins_column_definition(cursor, index)) return true;
-  return precedes_operand(previous) && follows_operand(next) && !begins_write(cursor, index) &&
-         !(token.is("EXISTS") && cursor.get_token(index - 2).is("IF"));
+  return precedes_operand(previous) && (follows_operand(next) || begins_options_clause(cursor, index + 1)) &&
+         !begins_write(cursor, index) && !(token.is("EXISTS") && cursor.get_token(index - 2).is("IF"));
 }
 
 }  // namespace quorate::sql

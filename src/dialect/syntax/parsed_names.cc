@@ -5,6 +5,7 @@
 #include "dialect/catalog/source_text.h"
 #include "dialect/catalog/sql_function.h"
 #include "dialect/syntax/parser.h"
+#include "dialect/syntax/statement_parsers.h"
 
 namespace quorate::sql {
 namespace {
@@ -276,8 +277,11 @@ class NameParser {
 
   void parse_function_definition() {
     TokenCursor definition = cursor_;
-    if (const uint32_t last = cursor_.get_token_count() - 1; cursor_.get_token(last).is(";"))
+    if (const std::optional<uint32_t> options = find_final_options_clause(cursor_)) {
+      definition.truncate_tokens(*options);
+    } else if (const uint32_t last = cursor_.get_token_count() - 1; cursor_.get_token(last).is(";")) {
       definition.truncate_tokens(last);
+    }
     const SqlFunction function = parse_sql_function(definition);
     const auto read_type = [&](uint32_t index) {
       cursor_.set_index(index);

@@ -86,6 +86,7 @@ bool is_storage_parameter(const Token& name) {
 // The index of the WITH of a trailing WITH (...), or 0.
 uint32_t find_trailing_options(const TokenCursor& cursor) {
   uint32_t index = cursor.get_token_count() - 1;
+  while (index > 0 && cursor.get_token(index).is(";")) --index;
   if (!cursor.get_token(index).is(")") || cursor.get_token(0).is("COPY")) return 0;
   for (size_t depth = 1; depth > 0 && index > 1;) {
     const Token& token = cursor.get_token(--index);
@@ -103,10 +104,7 @@ uint32_t find_inner_options(const TokenCursor& cursor) {
   for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
     if (token.is(")")) --depth;
-    if (token.is("(") && depth++ == 0 && cursor.get_token(index - 1).is("WITH") &&
-        cursor.get_token(index + 1).is_any({"request_id", "priority"})) {
-      return index - 1;
-    }
+    if (token.is("(") && depth++ == 0 && begins_options_clause(cursor, index - 1)) return index - 1;
   }
   return 0;
 }
@@ -436,6 +434,16 @@ bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {
   if (!option) cursor.throw_syntax_error();
   convert_value(option->literal, Type::kText);
   return true;
+}
+
+bool begins_options_clause(const TokenCursor& cursor, uint32_t index) {
+  return cursor.get_token(index).is("WITH") && cursor.get_token(index + 1).is("(") &&
+         cursor.get_token(index + 2).is_any({"request_id", "priority"});
+}
+
+std::optional<uint32_t> find_final_options_clause(const TokenCursor& cursor) {
+  const uint32_t begin = cursor.get_token_count() == 0 ? 0 : find_trailing_options(cursor);
+  return begin != 0 && begins_options_clause(cursor, begin) ? std::optional(begin) : std::nullopt;
 }
 
 std::string read_object_name(TokenCursor& cursor) {

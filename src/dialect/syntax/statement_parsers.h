@@ -22,6 +22,11 @@ std::optional<Operand> read_operand(TokenCursor& cursor);
 // Reads `request_id [=] operand` or `priority [=] operand` if it is next.
 bool read_command_option(TokenCursor& cursor, ParsedStatement& statement);
 
+// Whether the token at `index` begins WITH (request_id ...) or WITH (priority ...).
+bool begins_options_clause(const TokenCursor& cursor, uint32_t index);
+// The index of the first token of that clause, if it ends the text or precedes its last semicolon.
+std::optional<uint32_t> find_final_options_clause(const TokenCursor& cursor);
+
 // Reads a table's or procedure's name, and drops the qualifier `public` or `main`.
 std::string read_object_name(TokenCursor& cursor);
 

@@ -45,10 +45,11 @@ bool create_object(TransactionContext& context, StatementPlan& plan) {
   const SchemaObject& created = objects[earlier_count];
   context.schema.clear();
   if (created.type == "table" && !context.inputs.is_import()) name_new_constraints(context, created.name);
-  record_new_object(context, created, plan.get_text());
+  const std::string_view text = std::string_view(plan.get_text()).substr(0, plan.get_parsed().body_size);
+  record_new_object(context, created, text);
   finish_definition(context);
   check_new_object(context, created);
-  if (!context.inputs.is_import()) check_column_names(context, created, plan.get_text());
+  if (!context.inputs.is_import()) check_column_names(context, created, text);
   if (created.type == "table") {
     if (!context.inputs.is_import()) check_foreign_keys(context, created.name);
     check_keys_differ(load_stored_table(context, created.name));

@@ -1,5 +1,6 @@
 #include "sql/schema/state_migration.h"
 
+#include "dialect/syntax/statement_parsers.h"
 #include "sql/schema/lowered_definitions.h"
 #include "sql/transaction_context.h"
 
@@ -23,9 +24,30 @@ void mark_columns_as_added(TransactionContext& context, std::vector<std::string>
   }
 }
 
+// 0.4.0 stored the WITH (request_id = ...) of a CREATE statement as the end of the definition.
+void remove_stored_options(TransactionContext& context, std::vector<std::string>& warnings) {
+  using enum ObjectKind;
+  CatalogStore& store = context.schema.get_store();
+  if (!store.has_table()) return;
+  for (CatalogEntry& entry : store.list_entries()) {
+    if (entry.kind != kView && entry.kind != kIndex && entry.kind != kTrigger) continue;
+    try {
+      const TokenCursor cursor(entry.source);
+      const std::optional<uint32_t> options = find_final_options_clause(cursor);
+      if (!options) continue;
+      entry.source = std::string(cursor.get_text({0, *options}));
+    } catch (const SqlException& exception) {
+      warnings.push_back("cannot read the definition of " + entry.name + ": " + exception.what());
+      continue;
+    }
+    store.update_entry(entry);
+  }
+}
+
 // In the order in which they run.
 constexpr Migration kMigrations[] = {
     mark_columns_as_added,
+    remove_stored_options,
 };
 
 }  // namespace
