@@ -31,8 +31,8 @@ class KeyedSubquery {
   }
 
   // The select list around the subquery. Call it once, after add_key for all `keys`, and before format_table.
-  // An untyped value moves there, so that a set operation can still type it. With `moves_set_calls`, so does
-  // each set-returning call.
+  // An untyped value moves there, so that a set operation can still type it, unless a grouping set may make
+  // it NULL. With `moves_set_calls`, so does each set-returning call.
   std::string format_items(std::span<Expression* const> keys, bool moves_set_calls) {
     std::vector<std::string> items;
     for (const OutputColumn& output : scope_.outputs) {
@@ -41,7 +41,7 @@ class KeyedSubquery {
       const bool is_key = std::ranges::any_of(
           keys, [&](Expression* key) { return get_identity(*key, cursor_) == get_identity(value, cursor_); });
       if (output.item->expression && !is_key &&
-          ((may_be_untyped(value, cursor_) && !block_.is_distinct) ||
+          ((may_be_untyped(value, cursor_) && !block_.is_distinct && block_.grouping_sets.empty()) ||
            (moves_set_calls && has_set_call(value)))) {
         std::vector<SourceEdit> edits;
         add_operands(value, edits);

@@ -6,6 +6,7 @@
 #include "base/sqlstate.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/grouping.h"
+#include "dialect/syntax/ascii.h"
 #include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
@@ -111,7 +112,10 @@ class GroupingSetLowering {
     if (inner.kind == ExpressionKind::kSearchedCase || inner.kind == ExpressionKind::kSimpleCase)
       return "case";
     if (inner.kind == ExpressionKind::kCast) return "cast";
-    const std::string name = to_lower(unquote_token(cursor_.get_token(inner.token_index)));
+    std::string name = to_lower(unquote_token(cursor_.get_token(inner.token_index)));
+    if (inner.kind == ExpressionKind::kOperator &&
+        cursor_.get_token(inner.token_index).is_any({"+", "-", "*", "/", "%", "||"}))
+      return name;
     if (inner.kind != ExpressionKind::kFunction) return "";
     if (inner.operands.size() == 1 && parse_written_type(name).type != Type::kUnknown) return "cast";
     return name == "btrim" ? "trim" : name.substr(name.starts_with(kLoweredCallPrefix) ? 1 : 0);
@@ -233,6 +237,13 @@ class GroupingSetLowering {
       if (use.token_index >= cursor_.get_token_count() || std::ranges::any_of(edits_, contains_use)) continue;
       uint32_t end = use.token_index + 1;
       while (cursor_.get_token(end).is(".")) end += 2;
+      // A whole row is one reference that uses every column of its table.
+      const Token& name = cursor_.get_token(end - 1);
+      if (!use.column->is_row_value && !equals_ignoring_case(unquote_token(name), use.column->name) &&
+          (name.is("*") || equals_ignoring_case(unquote_token(name), use.source->name)))
+        cursor_.throw_unsupported(
+            use.token_index, "a whole row beside grouping sets, or beside GROUP BY and a set-returning call,",
+            "List its columns.");
       edits_.push_back({{use.token_index, end}, format_key(use.column->get_identity(), use.token_index)});
     }
   }
