@@ -38,6 +38,13 @@ WRONG_ANSWERS = {
         "CREATE TABLE clients (id INTEGER PRIMARY KEY, parent_id INT REFERENCES clients ON UPDATE CASCADE)",
         "INSERT INTO clients VALUES (1, NULL), (2, NULL)", AUDIT.format("UPDATE"),
         "UPDATE clients SET id = id + 10, parent_id = 2"], "23503"),
+    "parent_that_a_later_cascade_creates": ([
+        """CREATE TABLE users (id INT PRIMARY KEY, card_id INT); INSERT INTO users VALUES (1, NULL);
+           CREATE TABLE wallets (id INT PRIMARY KEY REFERENCES users ON UPDATE CASCADE);
+           CREATE TABLE cards (id INT PRIMARY KEY REFERENCES wallets ON UPDATE CASCADE);
+           INSERT INTO wallets VALUES (1); INSERT INTO cards VALUES (1)""",
+        "ALTER TABLE users ADD FOREIGN KEY (card_id) REFERENCES cards",
+        "UPDATE users SET id = 11, card_id = 11"], "23503"),
     "subquery_in_a_trigger": ([
         ENTRIES, """CREATE TRIGGER accumulate AFTER INSERT ON closings BEGIN UPDATE entries SET cents =
                       (SELECT sum(cents) FROM entries earlier WHERE earlier.id <= entries.id); END""",

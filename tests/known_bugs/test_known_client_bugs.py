@@ -1,9 +1,11 @@
 """Known issues that drivers, ORMs and PostgreSQL's tools meet."""
 
+import asyncio
 import contextlib
 import struct
 import subprocess
 
+import asyncpg
 import psycopg
 import pytest
 
@@ -83,6 +85,30 @@ def test_copy_that_omits_a_key_gets_23502(connection):
     assert raised.value.sqlstate == "23502"
 
 
+def test_trigger_of_a_large_copy_keeps_its_currval(connection):
+    connection.execute("""CREATE SEQUENCE batches; CREATE TABLE lines (body TEXT);
+        CREATE TABLE audits (batch INT);
+        CREATE TRIGGER audit AFTER INSERT ON lines BEGIN INSERT INTO audits
+          VALUES (CASE new.body WHEN 'first' THEN nextval('batches') ELSE currval('batches') END); END""")
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        with connection.cursor().copy("COPY lines FROM STDIN") as copy:
+            copy.write("first\n" + f"{'x' * 999}\n" * 70_000)
+    assert get_outcome(connection, "SELECT count(*) FROM lines") == [(70_001,)]
+
+
+def test_asyncpg_decodes_a_row_that_has_an_enum(node):
+    node.query("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE days AS SELECT 'sad'::mood AS mood")
+
+    async def fetch_row():
+        client = await asyncpg.connect(node.connection_string)
+        [row] = await asyncio.gather(client.fetchval("SELECT days FROM days"), return_exceptions=True)
+        await client.close()
+        return row
+
+    row = asyncio.run(fetch_row())
+    assert not isinstance(row, Exception) and row[0] == "sad"
+
+
 def test_move_reaches_a_portal(node):
     """asyncpg's Cursor.forward sends it."""
     with open_session_socket(node.connection_string) as session_socket:
@@ -132,6 +158,35 @@ def test_second_block_that_inserts_a_key_gets_23505(node, connection):
     connection.execute("INSERT INTO notes VALUES (1)")
     node.query("INSERT INTO tags VALUES ('travel')")
     assert get_outcome(connection, "INSERT INTO tags VALUES ('travel')") == "23505"
+
+
+def test_commit_verifies_the_unfetched_rows_of_a_held_cursor(node, connection):
+    node.query("""CREATE TABLE audits (id INT); CREATE TABLE items AS
+                    SELECT id, false AS is_changed, repeat('x', 200) FROM generate_series(1, 20000) id""")
+    for statement in ("BEGIN", "DECLARE held CURSOR WITH HOLD FOR TABLE items",
+                      "INSERT INTO audits VALUES (1)"):
+        connection.execute(statement)
+    node.query("UPDATE items SET is_changed = true WHERE id = 20000 AND NOT EXISTS (TABLE audits)")
+    assert get_outcome(connection, "COMMIT") == "40001" or get_outcome(connection, "FETCH ALL held")[-1][1]
+
+
+def test_commit_verifies_an_error_of_parse(node, connection):
+    node.query("CREATE TABLE audits (id INT)")
+    for statement in ("BEGIN", "TABLE audits", "SAVEPOINT trial"):
+        connection.execute(statement)
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        connection.execute("SELECT * FROM totals LIMIT %s", [1], prepare=True)
+    connection.execute("ROLLBACK TO trial")
+    node.query("CREATE TABLE totals AS SELECT count(*) FROM audits")
+    assert "40001" in [get_outcome(connection, text) for text in ("INSERT INTO audits VALUES (1)", "COMMIT")]
+
+
+def test_block_that_reads_the_oid_of_its_table_commits_beside_a_temporary_table(node, connection):
+    for statement in ("BEGIN", "CREATE TABLE items (id INT)", "SELECT 'items'::regclass::oid"):
+        connection.execute(statement)
+    with node.connect() as other:
+        other.execute("CREATE TEMPORARY TABLE staging (id INT)")
+        assert get_outcome(connection, "COMMIT") == []
 
 
 def test_backfill_commits_beside_an_insert(node, connection):

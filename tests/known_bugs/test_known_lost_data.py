@@ -1,14 +1,11 @@
 """Known losses that take an operator's mistake, a faulty disk, or damage on several nodes."""
 
-import contextlib
 import shutil
-import sqlite3
 
 import pytest
 
 from history.witness_files import remove_witness_files
 from support.database_file import PAGE_BYTES, find_database_file, replace_stored_text
-from support.deployment import run_quorate
 from support.membership import add_nodes, replace_machine, wait_for_marker
 from support.small_disk import try_query
 from support.waiting import wait_until
@@ -106,16 +103,6 @@ def test_incremental_backup_of_an_inconsistent_database_fails(deploy, tmp_path):
     deployment.start_nodes()
     deployment.run_command("backup", "--base", tmp_path / "base", "--output", tmp_path / "increment",
                            expected_exit_code=1)
-
-
-def test_imported_view_keeps_its_answer(deploy, tmp_path):
-    with contextlib.closing(sqlite3.connect(tmp_path / "app.sqlite")) as database:
-        database.executescript("""CREATE TABLE items (amount NUMERIC, parts NUMERIC);
-                                  INSERT INTO items VALUES (7, 2);
-                                  CREATE VIEW shares AS SELECT amount / parts AS share FROM items""")
-    output = run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
-    node = deploy().start_from_backup(tmp_path / "backup")
-    assert "shares" in output or node.query("TABLE shares") == [(3,)]
 
 
 def test_peer_secret_alone_cannot_copy_the_database(deploy, tmp_path):

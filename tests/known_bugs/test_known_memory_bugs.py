@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -117,3 +118,16 @@ def test_shared_locks_stay_within_the_memory_limit(deployment):
             holder = stack.enter_context(contextlib.closing(node.connect()))
             get_outcome(holder, "SELECT count(pg_advisory_lock_shared(i)) FROM generate_series(1, 90000) i")
         check_memory(deployment, "SELECT count(*) FROM pg_locks")
+
+
+def test_concurrent_large_copies_wait_for_memory_instead_of_being_disconnected(deployment):
+    [node] = deployment.nodes
+    node.query("CREATE TABLE lines (body TEXT)")
+
+    def load_lines(_):
+        with node.connect() as connection, connection.cursor().copy("COPY lines FROM STDIN") as copy:
+            for _ in range(120):
+                copy.write(f"{'x' * 999}\n" * 100)
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(load_lines, range(16)))
