@@ -306,4 +306,10 @@ void lower_view_write(const Write& write, const Table& view, Schema& schema, con
                         ViewWriteLowering(write, view, std::move(*projection), schema, cursor).list_edits());
 }
 
+const Table* find_written_table(const Table* relation, Schema& schema) {
+  if (relation == nullptr || relation->view_sql.empty()) return relation;
+  const std::optional<Projection> projection = find_relation_projection(relation, schema, 0);
+  return projection ? projection->table : nullptr;
+}
+
 }  // namespace quorate::sql

@@ -11,4 +11,8 @@ namespace quorate::sql {
 // may have more.
 void lower_view_write(const Write& write, const Table& view, Schema& schema, const TokenCursor& cursor);
 
+// The table whose rows a write to `relation` changes: itself, or the table of such a view. Null for any other
+// view, and if `relation` is null.
+const Table* find_written_table(const Table* relation, Schema& schema);
+
 }  // namespace quorate::sql

@@ -111,8 +111,9 @@ bool fixes_column(const Expression& condition, const std::string& name, const To
          (kind == ExpressionKind::kLiteral || kind == ExpressionKind::kParameter);
 }
 
-// Whether the syntax of `write` shows that it changes at most one row of `table`, which may be null.
-bool changes_one_row(const Write& write, const Table* table, Schema& schema, const TokenCursor& cursor) {
+// Whether the syntax of `write` shows that it changes at most one row. lower_view_write refuses a condition
+// on a renamed column, so a key's name means the same in a view.
+bool changes_one_row(const Write& write, Schema& schema, const TokenCursor& cursor) {
   if (write.source != nullptr) {
     const QueryBlock& block = write.source->blocks.front();
     return write.source->blocks.size() == 1 && block.rows.size() <= 1 && block.tables.empty() &&
@@ -121,6 +122,7 @@ bool changes_one_row(const Write& write, const Table* table, Schema& schema, con
            });
   }
   const QueryBlock& block = write.block;
+  const Table* table = find_written_table(schema.find_table(write.target.name), schema);
   if (table == nullptr || !block.tables.empty() || block.conditions.empty()) return write.has_default_values;
   return std::ranges::any_of(table->columns, &TableColumn::is_key) &&
          std::ranges::all_of(table->columns, [&](const TableColumn& column) {
@@ -128,11 +130,12 @@ bool changes_one_row(const Write& write, const Table* table, Schema& schema, con
          });
 }
 
-// A write to a view changes the view's tables.
+// A write to a simple view changes its table. The triggers of any other view may change all that it reads.
 void add_changing_tables(const Write& write, Schema& schema, std::vector<std::string>& names) {
   names.push_back(write.target.name);
   const Table* target = schema.find_table(write.target.name);
   if (target == nullptr || target->view_sql.empty()) return;
+  if (const Table* table = find_written_table(target, schema)) return names.push_back(table->name);
   for (const Table* table : list_read_tables(target->view_sql, schema)) names.push_back(table->name);
 }
 
@@ -230,8 +233,7 @@ ResolvedColumns Resolver::resolve_data_statement(const Scope& outer) {
 ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   parser_.apply_lowerings();
   Scope statement_scope{.parent = &outer};
-  if (!is_stored_ &&
-      !changes_one_row(write, context_.schema.find_table(write.target.name), context_.schema, cursor_))
+  if (!is_stored_ && !changes_one_row(write, context_.schema, cursor_))
     add_changing_tables(write, context_.schema, changing_tables_);
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
