@@ -1,7 +1,8 @@
-"""Known issues of owners and of earlier requests. Each test states the right behavior, and fails."""
+"""Known issues of users and of earlier requests. Each test states the right behavior, and fails."""
 
 import pytest
 
+from support.sql import expect_sqlstate
 from support.upgrade_database import LAST_UPGRADE_PROGRAM
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
@@ -16,6 +17,34 @@ def test_later_sequence_belongs_to_the_owner_of_its_table(cluster, connection, u
     column = "number" if "number" in change else "id"
     with cluster.nodes[0].connect(user=unique_name, password="secret") as owner:
         assert owner.execute(f"SELECT nextval('{unique_name}_{column}_seq')").fetchall() == [(1,)]
+
+
+def test_path_of_a_function_skips_a_schema_without_usage(cluster, connection, unique_name):
+    connection.execute(f"""CREATE USER {unique_name} PASSWORD 'secret'; CREATE SCHEMA {unique_name}_hidden;
+                           CREATE TABLE {unique_name}_hidden.{unique_name} AS SELECT 1 AS id;
+                           CREATE TABLE {unique_name} AS SELECT 2 AS id;
+                           GRANT SELECT ON {unique_name} TO {unique_name};
+                           CREATE FUNCTION {unique_name}_get_id() RETURNS INT LANGUAGE sql
+                               SET search_path = {unique_name}_hidden, public AS 'TABLE {unique_name}'""")
+    with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
+        assert user.execute(f"SELECT {unique_name}_get_id()").fetchall() == [(2,)]
+
+
+def test_ordinary_user_drops_a_temporary_table_if_it_exists(cluster, connection, unique_name):
+    connection.execute(f"CREATE USER {unique_name} PASSWORD 'secret' ROLE read_write")
+    with cluster.nodes[0].connect(user=unique_name, password="secret") as user:
+        user.execute("DROP TABLE IF EXISTS staged")
+
+
+def test_view_of_an_admin_reaches_no_temporary_table_of_another_session(cluster, connection, unique_name):
+    with cluster.nodes[0].connect() as owner:
+        owner.execute("CREATE TEMP TABLE staged AS SELECT 1 AS id")
+        [(schema,)] = owner.execute("SELECT nspname FROM pg_namespace WHERE oid = pg_my_temp_schema()")
+        with expect_sqlstate("42501"):
+            connection.execute(f"""CREATE FUNCTION {unique_name}_get_id() RETURNS INT LANGUAGE sql
+                                       AS 'SELECT max(id) FROM {schema}.staged';
+                                   CREATE VIEW {unique_name} AS SELECT {unique_name}_get_id();
+                                   TABLE {unique_name}""")
 
 
 @pytest.mark.skipif(not LAST_UPGRADE_PROGRAM.exists(), reason="needs the upgrade program")
