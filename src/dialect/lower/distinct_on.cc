@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/lower/lowerings.h"
 #include "dialect/resolve/grouping.h"
+#include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
 
@@ -41,7 +42,7 @@ class KeyedSubquery {
       const bool is_key = std::ranges::any_of(
           keys, [&](Expression* key) { return get_identity(*key, cursor_) == get_identity(value, cursor_); });
       if (output.item->expression && !is_key &&
-          ((may_be_untyped(value, cursor_) && !block_.is_distinct && block_.grouping_sets.empty()) ||
+          ((may_be_untyped(value, cursor_) && !block_.is_distinct && !may_be_grouping_key(output)) ||
            (moves_set_calls && has_set_call(value)))) {
         std::vector<SourceEdit> edits;
         add_operands(value, edits);
@@ -83,6 +84,16 @@ class KeyedSubquery {
   }
 
  private:
+  // Whether a grouping set may name the constant `output`, by its position, its alias or its value.
+  bool may_be_grouping_key(const OutputColumn& output) const {
+    return !block_.grouping_sets.empty() && std::ranges::any_of(block_.terms, [&](const Expression& term) {
+      const Expression& key = skip_parentheses(term);
+      return key.kind == ExpressionKind::kLiteral || key.kind == ExpressionKind::kParameter ||
+             (key.kind == ExpressionKind::kColumn &&
+              equals_ignoring_case(unquote_token(cursor_.get_token(key.token_index)), output.name));
+    });
+  }
+
   // Makes a column of each largest part of `value` that has no set-returning call.
   void add_operands(Expression& value, std::vector<SourceEdit>& edits) {
     if (has_set_call(value)) {
