@@ -25,7 +25,8 @@ std::optional<Fingerprint> find_earlier_copy_fingerprint(const CopyDetails& copy
 std::vector<Value> restore_earlier_binary_forms(std::vector<Value> parameters, std::span<const Type> types) {
   for (size_t index = 0; index < std::min(parameters.size(), types.size()); ++index) {
     Value& value = parameters[index];
-    if (const auto* text = std::get_if<std::string>(&value); text != nullptr && types[index] == Type::kInterval) {
+    if (const auto* text = std::get_if<std::string>(&value);
+        text != nullptr && types[index] == Type::kInterval) {
       const Interval interval = parse_interval(*text);
       value = fmt::format("{} months {} days {} microseconds", interval.month_count, interval.day_count,
                           interval.duration_us);
