@@ -29,3 +29,22 @@ def test_timeout_ends_the_read_of_a_large_value(deploy, tmp_path, statement):
         # Waits for the end of the statement's execution, which has 1,000 pages to read.
         deployment.run_command("set-node", "--node", "a1")
         assert node.get_metric("quorate_page_reads_total") < 500
+
+
+def test_timeout_in_the_read_of_a_large_value_keeps_the_savepoints(deploy):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    node.query("CREATE TABLE notes (id INTEGER); CREATE TABLE documents (body TEXT)")
+    for _ in range(40):
+        node.query("INSERT INTO documents VALUES (repeat('x', 500000))")
+    with node.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO notes VALUES (1); SAVEPOINT before_read")
+        for _ in range(5):  # The timeout is nearly always noticed between two pages.
+            connection.execute("SET LOCAL statement_timeout = 100")
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute("SELECT count(*) FROM documents a, documents b, documents c, documents d "
+                                   "WHERE a.body < b.body OR c.body < d.body")
+            connection.execute("ROLLBACK TO before_read")
+        connection.execute("COMMIT")
+    assert node.query("TABLE notes") == [(1,)]
