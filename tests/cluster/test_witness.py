@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from history.witness_files import find_witness_files, remove_witness_files
+from support.disk_faults import DiskFaults
 from support.fixtures import run_cluster
 from support.membership import roll_back_volume, save_volume, wait_for_reason
 from support.waiting import wait_until
@@ -111,6 +112,60 @@ def test_non_voter_detects_that_rebooted_voters_were_rolled_back(deploy, tmp_pat
     insert_row(voters[0], 2)
     deployment.start_node(non_voter)
     wait_until(lambda: non_voter.get_status().get("alarm"), "c2 has an alarm")
+
+
+def run_without_volume(deployment, node):
+    """Runs the stopped node once with an empty data directory, as if its volume were detached."""
+    volume = node.data_directory.rename(node.data_directory.with_name("detached"))
+    deployment.start_node(node)
+    wait_until(lambda: node.get_status().get("wait_reason"), f"{node.name} waits")
+    deployment.kill_node(node)
+    shutil.rmtree(node.data_directory)
+    volume.rename(node.data_directory)
+
+
+def test_rollback_is_detected_after_a_start_without_the_volume(deploy, tmp_path):
+    deployment = deploy()
+    [node] = deployment.nodes
+    create_table(deployment)
+    image = save_volume(deployment, node, tmp_path / "image")
+    insert_row(node, 1)
+    deployment.kill_node(node)
+    run_without_volume(deployment, node)
+    roll_back_volume(deployment, node, image)
+    deployment.start_node(node)
+    wait_until(lambda: node.is_healthy() or node.get_status().get("wait_reason"), "a1 serves or waits")
+    assert not node.is_healthy()
+    wait_for_reason(node, "lost data")
+
+
+def test_disk_is_trusted_after_a_start_without_the_volume(deploy):
+    deployment = deploy("a1", "b1", "c1")
+    create_table(deployment)
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    run_without_volume(deployment, deployment.nodes[0])
+    for node in deployment.nodes[:2]:
+        deployment.start_node(node)
+    insert_row(deployment.nodes[0], 1)
+
+
+def test_disk_is_trusted_after_kills_during_writes_of_the_consensus_state(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    node = deployment.nodes[0]
+    create_table(deployment)
+    for member in deployment.nodes:
+        deployment.kill_node(member)
+    # The first run is killed after the rename of the file, and the second before it.
+    for index, pattern in enumerate([str(node.data_directory), "*/consensus.tmp"]):
+        faults = DiskFaults(tmp_path / f"faults_{index}")
+        with faults.hang_calls("flush", pattern, "consensus_state"):
+            deployment.start_node(node, env=faults.environment)
+            wait_until(lambda: faults.has_injected("flush"), "a1 writes its consensus state")
+            deployment.kill_node(node)
+    for member in deployment.nodes[:2]:
+        deployment.start_node(member)
+    insert_row(node, 1)
 
 
 def test_witness_needs_a_tmpfs(deploy):
