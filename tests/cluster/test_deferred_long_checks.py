@@ -78,6 +78,33 @@ def test_set_constraints_checks_the_loaded_rows(node):
         connection.rollback()
 
 
+@pytest.mark.parametrize("timing", ["NOT DEFERRABLE", "DEFERRABLE INITIALLY IMMEDIATE"])
+def test_key_that_becomes_immediate_checks_the_loaded_rows(node, timing):
+    alteration = f"ALTER TABLE notes ALTER CONSTRAINT notes_ref_fkey {timing}"
+    with node.connect(options=IN_STEPS) as connection:
+        with expect_sqlstate("23503"), connection.transaction():
+            copy_rows(connection, "notes")
+            connection.execute(alteration)
+        with connection.transaction():
+            copy_rows(connection, "notes")
+            connection.execute(f"ALTER TABLE tree ALTER CONSTRAINT tree_ref_fkey {timing}")
+            connection.execute(format_parents())
+            connection.execute(alteration)
+    assert node.query("SELECT count(*) FROM notes") == [(ROW_COUNT,)]
+
+
+def test_set_constraints_checks_a_table_above_the_threshold_of_steps(node):
+    node.query(f"{format_parents()}; INSERT INTO notes SELECT id, id FROM batches")
+    with node.connect(options=IN_STEPS) as connection, connection.transaction():
+        connection.execute("CREATE TABLE unrelated (id INTEGER)")
+        connection.execute("INSERT INTO tree (id, ref) VALUES (1, 0)")
+        connection.execute("SET CONSTRAINTS notes_ref_fkey IMMEDIATE")
+        with expect_sqlstate("23503"), connection.transaction():
+            connection.execute("SET CONSTRAINTS ALL IMMEDIATE")
+        connection.execute("INSERT INTO batches (id) VALUES (0)")
+    assert node.query("SELECT count(*) FROM tree") == [(1,)]
+
+
 def test_key_that_is_not_valid_still_refuses_a_loaded_orphan(node):
     node.query(f"ALTER TABLE batches ADD FOREIGN KEY (ref) REFERENCES notes {DEFERRED} NOT VALID")
     with expect_sqlstate("23503"), node.connect(autocommit=False) as connection:

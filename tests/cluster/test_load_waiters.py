@@ -1,12 +1,14 @@
 """A write that waits for a large COPY takes no worker and no room from other work, and does not poll."""
 
 import contextlib
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.long_changes import SMALL_FLAGS
-from support.sql import receive_outcomes, send_commands
+from support.sql import expect_sqlstate, receive_outcomes, send_commands
 from support.waiting import wait_until
 
 LOADED_DATA = "".join(f"{row_id}\t{'x' * 50_000}\n" for row_id in range(1, 101))
@@ -89,3 +91,51 @@ def test_large_waiting_commands_leave_room_for_the_load(cluster):
         sqlstates = [receive_outcomes(waiter, 1)[0].sqlstate for waiter in waiters]
     assert None in sqlstates and set(sqlstates) <= {None, "53000"}
     assert follower.query("SELECT count(*) FROM items") == [(200 + sqlstates.count(None),)]
+
+
+def test_first_step_obeys_lock_timeout_while_the_waiters_share_is_full(cluster):
+    master = cluster.wait_for_master()
+    with (master.connect(autocommit=False) as loader, master.connect() as waiter,
+          master.connect(options="-c lock_timeout=50 -c statement_timeout=30s") as other):
+        def is_share_full():
+            send_commands(other, ["CALL add_item()"])
+            return receive_outcomes(other, 1)[0].sqlstate == "53000"
+
+        load_items(loader)
+        send_commands(waiter, [f"INSERT INTO items VALUES (0, '{'x' * 4_300_000}')"])
+        wait_until(is_share_full, "the large write waits")
+        with expect_sqlstate("55P03"):
+            load_items(other)
+        loader.commit()
+        assert receive_outcomes(waiter, 1)[0].sqlstate is None
+
+
+def test_jobs_run_between_consecutive_loads(cluster):
+    job_count, max_load_count = 2000, 100
+    master = cluster.wait_for_master()
+    is_done = threading.Event()
+    end_times = []
+
+    def load_repeatedly():
+        with master.connect(autocommit=False) as connection:
+            while not is_done.wait(0.1):
+                load_items(connection)
+                time.sleep(0.2)  # Meanwhile the other loaders begin to wait.
+                connection.rollback()
+                end_times.append(time.monotonic())
+
+    with ThreadPoolExecutor() as executor, master.connect() as connection:
+        loaders = [executor.submit(load_repeatedly) for _ in range(3)]
+        try:
+            wait_until(lambda: end_times, "a load has ended")
+            connection.execute(f"SELECT count(enqueue('add_item')) FROM generate_series(1, {job_count})")
+            done_count = 0
+            while done_count < job_count and len(end_times) < max_load_count:
+                assert not any(loader.done() for loader in loaders)
+                # With a job in its window, the scheduler of jobs polls instead of being notified.
+                connection.execute("SELECT enqueue_unique('add_other')")
+                [(done_count,)] = connection.execute("SELECT count(*) FROM items").fetchall()
+                time.sleep(0.05)
+        finally:
+            is_done.set()
+    assert done_count == job_count

@@ -1,6 +1,18 @@
 #include "execution/scheduler/load_waiters.h"
 
+#include <random>
+
 namespace quorate::execution {
+namespace {
+
+constexpr Duration kMaxStepDelay = std::chrono::milliseconds(100);
+
+Duration draw_step_delay() {
+  thread_local std::minstd_rand random(std::random_device{}());
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, kMaxStepDelay.count())(random));
+}
+
+}  // namespace
 
 void LoadWaiters::park(CommandQueue::Lane& lane, TimePoint end_time) {
   const Task& task = lane.get_current_task();
@@ -45,8 +57,21 @@ void LoadWaiters::resume_if(absl::FunctionRef<bool(const Task&)> predicate, Time
   for (const auto& [position, connection] : connections) resume_connection(connection, now);
 }
 
+// A step would lock its table again before the evicted jobs are back, so it follows after a delay. That is
+// random, since a constant one would let a client whose uploads are shorter overtake the step every time.
 void LoadWaiters::resume_all(TimePoint now) {
-  resume_if([](const Task&) { return true; }, now);
+  resume_if([](const Task& task) { return !task.is_step; }, now);
+  std::map<uint64_t, Connection> steps;  // By position.
+  for (const auto& [connection, waiter] : waiters_) {
+    if (waiter.end_time > now + kMaxStepDelay) steps.emplace(waiter.position, connection);
+  }
+  if (steps.empty()) return;
+  TimePoint end_time = now + draw_step_delay();
+  for (const auto& [position, connection] : steps) {
+    end_times_.erase({std::exchange(waiters_.at(connection).end_time, end_time), connection});
+    end_times_.emplace(end_time, connection);
+    end_time += Duration(1);  // Keeps their order.
+  }
 }
 
 void LoadWaiters::resume_change_waiters(TimePoint now) {

@@ -396,7 +396,8 @@ TaskScheduler::Action TaskScheduler::wait_for_load(Run& run, const Error& confli
   if (now >= task.load_wait_end_time) {
     task.replace_with_failure(
         {conflict.sqlstate, "canceling statement due to lock timeout", conflict.message});
-  } else if (load_waiters_.is_full()) {
+  } else if (load_waiters_.is_full() && !task.is_step) {
+    // A first step is small, and its session would send it again with a new `lock_timeout_ms`.
     task.replace_with_failure(make_load_queue_error());
   }
   if (task.is_replaced_with_failure || run.lane.is_cancelled()) return Action::kExecute;

@@ -60,17 +60,26 @@ void add_unchecked_tables(TransactionContext& context, const LoadDefinition& def
     context.rows.get_load_locks().get_unchecked_table_oids().insert(table.oid);
 }
 
+void validate_key_without_steps(TransactionContext& context, const std::string& table,
+                                const StoredConstraint& key) {
+  const std::span<const SessionSetting> settings = std::exchange(context.settings, {});
+  const absl::Cleanup restore_settings = [&] { context.settings = settings; };
+  validate_constraint(context, table, key);
+}
+
+void check_loaded_key(TransactionContext& context, const CatalogEntry& table, const StoredConstraint& key) {
+  if (context.rows.get_load_locks().get_unchecked_table_oids().contains(table.oid) &&
+      is_valid_key(context, table, key))
+    validate_key_without_steps(context, table.name, key);
+}
+
 void check_loaded_keys(TransactionContext& context, bool includes_deferred) {
   const std::set<int64_t>& oids = context.rows.get_load_locks().get_unchecked_table_oids();
   if (oids.empty()) return;
-  // A validation in steps would stop the statement, and see only the committed rows.
-  const std::span<const SessionSetting> settings = std::exchange(context.settings, {});
-  const absl::Cleanup restore_settings = [&] { context.settings = settings; };
   for (const CatalogEntry& table : context.schema.list_catalog_entries(0, ObjectKind::kTable)) {
     if (!oids.contains(table.oid)) continue;
     for (const StoredConstraint& key : list_deferred_foreign_keys(context, table.name)) {
-      if ((includes_deferred || is_made_immediate(context, key.name)) && is_valid_key(context, table, key))
-        validate_constraint(context, table.name, key);
+      if (includes_deferred || is_made_immediate(context, key.name)) check_loaded_key(context, table, key);
     }
   }
 }

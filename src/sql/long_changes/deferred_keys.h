@@ -3,6 +3,7 @@
 // only remembers that it had some, and its transaction then validates the deferred keys of its tables.
 #pragma once
 
+#include "dialect/catalog/stored_table.h"
 #include "sql/long_changes/steps.h"
 #include "sql/transaction_context.h"
 
@@ -15,10 +16,17 @@ bool has_only_deferred_foreign_keys(TransactionContext& context, const std::stri
 // Lets a step commit although has_deferred_violation.
 void reset_deferred_violations(TransactionContext& context);
 
+// For the transaction's own rows. A validation in steps would stop the statement, see only the committed
+// rows, and end with a schema change.
+void validate_key_without_steps(TransactionContext& context, const std::string& table,
+                                const StoredConstraint& key);
+
 // Call when a load with violations is published.
 void add_unchecked_tables(TransactionContext& context, const LoadDefinition& definition);
 // Throws 23503 if a row of those tables lacks its parent. Without `includes_deferred`, it checks only the
 // keys that SET CONSTRAINTS has made immediate.
 void check_loaded_keys(TransactionContext& context, bool includes_deferred);
+// The same for one `key`, if `table` is one of those. Call before the key stops being deferred.
+void check_loaded_key(TransactionContext& context, const CatalogEntry& table, const StoredConstraint& key);
 
 }  // namespace quorate::sql

@@ -5,6 +5,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
+#include "sql/long_changes/deferred_keys.h"
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/action_order.h"
 #include "sql/schema/bound_functions.h"
@@ -202,10 +203,12 @@ void change_constraint_timing(TransactionContext& context, const CatalogEntry& t
         fmt::format("constraint {} is not a foreign key constraint", quote_for_message(key.name)));
   if (cursor.accept_sequence({"NOT", "DEFERRABLE", "INITIALLY", "DEFERRED"}))
     throw SqlException(sqlstate::kSyntaxError, "constraint declared INITIALLY DEFERRED must be DEFERRABLE");
+  const bool was_deferred = key.is_deferred;
   key.is_deferrable = !cursor.accept_sequence({"NOT", "DEFERRABLE"}) && cursor.accept_token("DEFERRABLE");
   key.is_deferred = !cursor.accept_sequence({"INITIALLY", "IMMEDIATE"}) &&
                     cursor.accept_sequence({"INITIALLY", "DEFERRED"});
   key.is_deferrable |= key.is_deferred;
+  if (was_deferred && !key.is_deferred) check_loaded_key(context, table, key);
   write_stored_table(context, definition);
 }
 

@@ -87,7 +87,7 @@ void check_immediate_keys(TransactionContext& context) {
     return;
   for (const auto& [table, key] : list_deferrable_keys(context, /*is_deferred=*/true)) {
     if (is_made_immediate(context, key.name) && may_be_violated(context, table, key))
-      validate_constraint(context, table, key);
+      validate_key_without_steps(context, table, key);
   }
 }
 
