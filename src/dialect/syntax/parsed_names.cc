@@ -149,6 +149,7 @@ class NameParser {
     }
     if (!kind.is_any({"TABLE", "VIEW", "SEQUENCE", "TYPE", "DOMAIN", "FUNCTION"})) return;
     cursor_.accept_sequence({"IF", "NOT", "EXISTS"});
+    if (!is_at_name()) cursor_.throw_syntax_error();
     read_name(kCreated);
     if (kind.is("TABLE") && cursor_.accept_token("(")) {
       while (!cursor_.accept_token(")")) {
@@ -172,6 +173,7 @@ class NameParser {
     cursor_.accept_sequence({"IF", "EXISTS"});
     if (!kind.is_any({"TABLE", "VIEW", "SEQUENCE", "INDEX", "TYPE", "DOMAIN", "FUNCTION"})) return;
     if (!cursor_.peek_token(1).is_any({"ADD", "DROP", "ALTER", "RENAME"})) accept_prefix({"ONLY"});
+    if (!is_at_name()) cursor_.throw_syntax_error();
     read_name(kind.is_any({"TYPE", "DOMAIN"}) ? kType : kind.is("FUNCTION") ? kFunction : kRelation);
     if (kind.is("SEQUENCE")) parse_sequence_options();
     if (kind.is("DOMAIN")) parse_domain_options();

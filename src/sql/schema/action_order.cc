@@ -12,7 +12,6 @@ enum class Phase : uint8_t {
   kDrop,
   kType,
   kDropAfterTypes,
-  kKeyBeforeNewColumns,
   kNewColumn,
   kDropAfterNewColumns,
   kNotNull,
@@ -24,6 +23,7 @@ enum class Phase : uint8_t {
 struct Action {
   TokenRange range;
   Phase phase = Phase::kOther;
+  uint32_t rank = 0;           // Orders the actions of one phase, before their written order does.
   std::string changed_column;  // The one that it adds, drops or converts.
   std::string conversion;      // The new value of that column.
 };
@@ -65,6 +65,30 @@ Phase read_action(TokenCursor& cursor, Action& action) {
              : Phase::kOther;
 }
 
+// The foreign key of a new column is checked at once. So each new key then directly follows its own columns.
+void advance_keys(const TokenCursor& cursor, std::span<Action> actions) {
+  std::map<std::string, uint32_t> column_ends;
+  bool has_new_reference = false;
+  for (Action& action : actions) {
+    if (action.phase != Phase::kNewColumn) continue;
+    action.rank = action.range.begin;
+    column_ends[to_lower(action.changed_column)] = action.range.end;
+    has_new_reference |= has_name(cursor.get_text(action.range), "REFERENCES");
+  }
+  for (Action& action : actions) {
+    if (!has_new_reference || action.phase != Phase::kKey) continue;
+    action.phase = Phase::kNewColumn;
+    bool is_in_list = false;
+    for (uint32_t index = action.range.begin; index < action.range.end; ++index) {
+      const Token& token = cursor.get_token(index);
+      is_in_list |= token.is("(");
+      if (const auto found = column_ends.find(to_lower(unquote_token(token)));
+          is_in_list && found != column_ends.end())
+        action.rank = std::max(action.rank, found->second);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<TokenRange> order_table_actions(TokenCursor cursor, size_t column_count) {
@@ -92,27 +116,19 @@ std::vector<TokenRange> order_table_actions(TokenCursor cursor, size_t column_co
     for (const ReferenceUse& use : names.columns)
       readers[to_lower(unquote_token(conversion.get_token(use.range.end - 1)))].push_back(&action);
   }
-  // The foreign key of a new column is checked at once, so it needs the new keys of the other columns.
   std::set<std::string> new_columns;
-  bool has_new_reference = false;
   for (const Action& action : actions) {
-    if (action.phase != Phase::kNewColumn) continue;
-    new_columns.insert(to_lower(action.changed_column));
-    has_new_reference |= has_name(cursor.get_text(action.range), "REFERENCES");
+    if (action.phase == Phase::kNewColumn) new_columns.insert(to_lower(action.changed_column));
   }
-  for (Action& action : actions) {
-    if (has_new_reference && action.phase == Phase::kKey &&
-        !has_token(cursor.get_text(action.range), [&](const Token& token, const Token&) {
-          return new_columns.contains(to_lower(unquote_token(token)));
-        }))
-      action.phase = Phase::kKeyBeforeNewColumns;
-  }
-  // A table needs a column.
-  const bool drops_all = std::cmp_greater_equal(std::ranges::count_if(actions, drops_column), column_count);
+  advance_keys(cursor, actions);
+  // A table needs a column. The count includes those that DROP COLUMN IF EXISTS does not find.
+  const bool may_drop_all =
+      std::cmp_greater_equal(std::ranges::count_if(actions, drops_column), column_count);
   for (Action& action : actions) {
     const std::vector<const Action*>& own_readers = readers[to_lower(action.changed_column)];
-    if (drops_column(action) && (drops_all || !own_readers.empty()))
-      action.phase = drops_all ? Phase::kDropAfterNewColumns : Phase::kDropAfterTypes;
+    if (drops_column(action) && !own_readers.empty()) action.phase = Phase::kDropAfterTypes;
+    if (drops_column(action) && may_drop_all && !new_columns.contains(to_lower(action.changed_column)))
+      action.phase = Phase::kDropAfterNewColumns;
     if (!own_readers.empty() && own_readers.back() > &action &&
         (action.phase == Phase::kType || has_rename)) {
       cursor.throw_unsupported(own_readers.back()->range.begin,
@@ -121,12 +137,13 @@ std::vector<TokenRange> order_table_actions(TokenCursor cursor, size_t column_co
     }
   }
   // PostgreSQL takes no RENAME beside other actions, whose names would depend on the order.
-  std::multimap<Phase, TokenRange> ordered;
+  std::multimap<std::pair<Phase, uint32_t>, TokenRange> ordered;
   for (const Action& action : actions)
-    ordered.emplace(has_rename ? Phase::kOther : action.phase, action.range);
+    ordered.emplace(has_rename ? std::pair(Phase::kOther, 0U) : std::pair(action.phase, action.rank),
+                    action.range);
   std::vector<TokenRange> ranges;
   ranges.reserve(ordered.size());
-  for (const auto& [phase, range] : ordered) ranges.push_back(range);
+  for (const auto& [position, range] : ordered) ranges.push_back(range);
   return ranges;
 }
 

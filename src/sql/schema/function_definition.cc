@@ -14,6 +14,7 @@
 #include "sql/schema/definition_sources.h"
 #include "sql/schema/definition_support.h"
 #include "sql/schema/grants.h"
+#include "sql/schema/table_storage.h"
 
 namespace quorate::sql {
 namespace {
@@ -34,13 +35,24 @@ std::vector<std::string> list_types(const SqlFunction& function) {
   return types;
 }
 
-// A dump creates functions before the tables and the functions that they use.
+bool names_table_without_key(TransactionContext& context, const CatalogEntry& function) {
+  return std::ranges::any_of(list_named_objects(function, NameRole::kRelation), [&](const std::string& name) {
+    const std::optional<CatalogEntry> table = context.schema.get_store().find_entry({kTable}, name);
+    return table && load_stored_table(context, table->name).find_primary_key() == nullptr;
+  });
+}
+
+// A dump can create a function before the tables and the functions that it uses, before the rows of a
+// materialized view, and before the primary key on which its GROUP BY relies.
 void check_new_query(TransactionContext& context, const CatalogEntry& entry) {
   try {
     check_function_query(entry, context.schema);
   } catch (const SqlException& exception) {
     const std::string& code = exception.get_error().sqlstate;
-    if (code != sqlstate::kUndefinedTable && code != sqlstate::kUndefinedFunction) throw;
+    if (code != sqlstate::kUndefinedTable && code != sqlstate::kUndefinedFunction &&
+        code != sqlstate::kObjectNotInPrerequisiteState &&
+        !(code == sqlstate::kGroupingError && names_table_without_key(context, entry)))
+      throw;
   }
 }
 

@@ -30,6 +30,21 @@ std::vector<std::string> get_primary_columns(const StoredTable& table) {
   return table.find_primary_key() != nullptr ? table.find_primary_key()->columns : std::vector<std::string>();
 }
 
+// Whether the primary key has the same positions, and one of its former names is gone. That column may also
+// have been replaced, but then no remaining trigger has read it.
+bool has_renamed_key(const StoredTable& earlier, const StoredTable& table) {
+  const auto list_positions = [](const StoredTable& definition) {
+    std::vector<ptrdiff_t> positions;
+    for (const std::string& name : get_primary_columns(definition))
+      positions.push_back(find_by_name(definition.columns, name) - definition.columns.data());
+    return positions;
+  };
+  return list_positions(earlier) == list_positions(table) &&
+         std::ranges::any_of(get_primary_columns(earlier), [&](const std::string& name) {
+           return find_by_name(table.columns, name) == nullptr;
+         });
+}
+
 }  // namespace
 
 void release_grouped_views(TransactionContext& context, const std::string& table, std::string_view change,
@@ -55,7 +70,8 @@ void release_grouped_views(TransactionContext& context, const std::string& table
 void refresh_key_triggers(TransactionContext& context, const StoredTable& earlier) {
   const StoredTable table = load_stored_table(context, earlier.name);
   const std::vector<std::string> earlier_key = get_primary_columns(earlier);
-  const bool has_lost_key = !earlier_key.empty() && earlier_key != get_primary_columns(table);
+  const bool has_lost_key =
+      !earlier_key.empty() && earlier_key != get_primary_columns(table) && !has_renamed_key(earlier, table);
   if (!has_lost_key && list_keys(table) == list_keys(earlier)) return;
   const std::string change = fmt::format(R"(change the keys of table "{}")", table.name);
   for (const SchemaObject& object : context.schema.list_objects()) {

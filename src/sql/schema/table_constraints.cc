@@ -81,9 +81,13 @@ StoredConstraint translate_constraint(TransactionContext& context, const StoredT
           .text;
   TokenCursor cursor(sql);
   while (!cursor.accept_token("ADD")) cursor.read_token();
-  StoredConstraint constraint =
-      parse_table_element(std::string_view(sql).substr(cursor.get_offset(cursor.peek_token())))
-          .constraints.at(0);
+  const StoredTable element =
+      parse_table_element(std::string_view(sql).substr(cursor.get_offset(cursor.peek_token())));
+  // SQLite's grammar allows a name without a constraint, and several constraints without a comma.
+  if (element.constraints.size() != 1)
+    throw SqlException(sqlstate::kSyntaxError,
+                       "ADD needs exactly one CHECK, UNIQUE, PRIMARY KEY or FOREIGN KEY constraint");
+  StoredConstraint constraint = element.constraints.front();
   for (const StoredColumn& column : table.columns) {
     if (reads_column(constraint.condition_sql, column.name)) constraint.columns.push_back(column.name);
     std::ranges::replace_if(
