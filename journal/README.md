@@ -156,6 +156,7 @@ Each file here records one design decision: the problem, the options that were t
 - [profile-guided-optimization](profile-guided-optimization.md): the build's training run.
 - [cost-of-correctness](cost-of-correctness.md): what the dialect and the fault handling of 0.2.0 cost.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes of 0.3.0 cost.
+- [cost-of-the-fixes-in-050](cost-of-the-fixes-in-050.md): the same for the fixes since 0.4.0.
 
 ## Benchmark tools
 

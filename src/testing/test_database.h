@@ -53,9 +53,11 @@ class TestEnvironment : public Environment {
 
   size_t get_max_working_memory_bytes() const override { return max_working_memory_bytes; }
   LockProbe* find_lock_probe() override { return lock_probe; }
+  UpdatedRows* find_updated_rows() override { return updated_rows; }
   bool is_first_execution() const override { return rejects_statements; }
 
   LockProbe* lock_probe = nullptr;
+  UpdatedRows* updated_rows = nullptr;
   bool rejects_statements = false;  // As the master may.
   size_t max_working_memory_bytes = limits::kMaxWorkingMemoryBytes;
   int64_t time_us = 1'776'295'800'250'000;  // 2026-04-15 23:30:00.25 UTC

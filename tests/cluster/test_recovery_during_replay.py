@@ -1,6 +1,7 @@
 """A node that replays its log is not lost, and any survivor of a forced quorum stops the removed nodes."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -102,6 +103,7 @@ def test_force_quorum_counts_no_replacement_at_another_address(deploy):
         replacements.start_node(node)
         wait_for_reason(node, "waits")
     wait_until(lambda: not survivor.get_status()["master"], "c1 has no master")
+    time.sleep(1)  # A node refuses the command within a second of its master's last message.
     assert "without a1, b1" in replacements.run_command("force-quorum", CONSENT)
     check_rows([survivor])
 

@@ -1,6 +1,7 @@
 """A statement under a search path, or beside temporary tables, equals its fully qualified form.
 
-Each seed names two tables, two columns and an alias after keywords. The tables exist in `public` too, with other rows.
+Each seed names two tables, two columns and an alias after keywords. The tables exist in `public` too, with
+other rows.
 """
 
 import random
@@ -10,8 +11,9 @@ import psycopg
 import pytest
 
 WORDS = ["rows", "merge", "set", "values", "key", "data", "type", "of", "first", "range", "update", "insert",
-         "delete", "before", "index", "recursive", "ordinality", "time", "zone", "materialized", "name", "owned",
-         "conflict", "nowait", "share", "filter", "over", "partition", "matched", "sequence", "returns"]
+         "delete", "before", "index", "recursive", "ordinality", "time", "zone", "materialized", "name",
+         "owned", "conflict", "nowait", "share", "filter", "over", "partition", "matched", "sequence",
+         "returns"]
 # A name in angle brackets is that of an object.
 STATEMENTS = [
     "SELECT count(*), sum({x}) AS {a} FROM <{t}>",
@@ -76,7 +78,8 @@ def test_statement_equals_its_qualified_form(start_cluster, schema):
     node = start_cluster("--layout", "1").nodes[0]
     node.query("CREATE SCHEMA tenant; CREATE TYPE mood AS ENUM ('public'); CREATE TABLE other (p INT); "
                "CREATE TYPE tenant.mood AS ENUM ('tenant'); CREATE TABLE tenant.other (q INT)")
-    statements = [text for text in STATEMENTS if schema == "tenant" or not ("CREATE" in text or "mood" in text)]
+    statements = [text for text in STATEMENTS
+                  if schema == "tenant" or not ("CREATE" in text or "mood" in text)]
     differences, answer_count = [], 0
     with node.connect() as connection:
         for seed, word in enumerate(WORDS):
@@ -101,7 +104,7 @@ def test_statement_equals_its_qualified_form(start_cluster, schema):
 
 
 def test_search_path_changes_no_outcome_of_the_corpus(start_cluster):
-    """Under a path that leads to `public` only, finding the names must accept all that the translator does."""
+    """Under a path that leads to `public` only, finding the names accepts all that the translator does."""
     node = start_cluster("--layout", "1").nodes[0]
     corpus = Path(__file__).parent / "agreement"
     node.query((corpus / "schema.sql").read_text())

@@ -15,7 +15,8 @@ def test_request_and_its_retry_work_under_a_search_path(connection, unique_name,
     connection.execute(f"""CREATE SCHEMA {unique_name}_schema; SET search_path = {unique_name}_schema, public;
                            CREATE TABLE {unique_name} (id INT, values INT)""")
     for _ in range(2):
-        connection.execute(statement.format(unique_name, f"WITH (request_id = '{unique_name}')"), prepare=True)
+        text = statement.format(unique_name, f"WITH (request_id = '{unique_name}')")
+        connection.execute(text, prepare=True)
 
 
 @pytest.mark.parametrize("definition, query", [

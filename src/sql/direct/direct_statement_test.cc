@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/sqlstate.h"
+#include "dialect/updated_rows.h"
 #include "sql/locks/lock_probe.h"
 #include "testing/direct_test_support.h"
 #include "testing/random_workload.h"
@@ -141,7 +142,9 @@ TEST_F(DirectStatementTest, InterruptOfAnEarlierStatementHasExpired) {
 TEST_F(DirectStatementTest, FallbackStillLocksChangedRows) {
   create_numbers(2);
   LockProbe probe({std::make_shared<HeldLocks>(), std::make_shared<LockSet>(), /*locks_changed_rows=*/true});
+  UpdatedRows updated_rows;
   database_.environment.lock_probe = &probe;
+  database_.environment.updated_rows = &updated_rows;
   TestDatabase::Block block(database_);
   EXPECT_EQ(block.run({"UPDATE numbers SET note = $1", {}, {std::string(100'000, 'x')}}), "UPDATE 2");
   EXPECT_EQ(get_thread_statistics().fallback_counts["large value"], 1);
