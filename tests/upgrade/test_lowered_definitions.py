@@ -41,3 +41,21 @@ def test_stored_definitions_give_the_right_rows(deploy):
     node.query("CALL remove(2)")
     assert node.query("SELECT id FROM invoices ORDER BY id") == [(1,), (3,), (4,)]
     assert node.query("CALL find(3)") == [(3, 1)]
+
+
+@pytest.mark.parametrize("time_zone", ["America/New_York", "UTC"])
+def test_time_constant_of_an_inlined_function_keeps_its_value(deploy, time_zone):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes(LAST_UPGRADE_PROGRAM)
+    with node.connect(options=f"-c timezone={time_zone}") as connection:
+        connection.execute("""
+            CREATE TABLE events (id INT, at TIMESTAMPTZ);
+            INSERT INTO events VALUES (1, '2025-12-31 23:00'), (2, '2026-01-01 01:00');
+            CREATE FUNCTION is_recent(at TIMESTAMPTZ) RETURNS BOOL LANGUAGE sql RETURN at >= '2026-01-01';
+            CREATE VIEW recent_events AS SELECT DISTINCT ON (id) id FROM events WHERE is_recent(at)""")
+    assert node.query("TABLE recent_events") == [(2,)]
+    deployment.stop_node(node)
+    deployment.start_nodes()
+    assert node.query("TABLE recent_events") == [(2,)]
+    assert ("keeps its earlier translation" in node.read_log()) == (time_zone != "UTC")
