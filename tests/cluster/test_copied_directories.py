@@ -1,6 +1,7 @@
 """A node that starts on a file copy serves only pages that a peer has confirmed."""
 
 import shutil
+import time
 
 import pytest
 
@@ -67,3 +68,22 @@ def test_copy_of_a_single_node_serves_with_a_warning(deploy):
     deployment.start_nodes()
     assert node.query(QUERY) == [(100,)]
     assert "no peer can check the pages of this copy" in node.read_log()
+
+
+def test_damaged_page_is_not_repaired_from_an_unchecked_copy(deploy):
+    deployment = deploy("a1", "b1", "c1")
+    damaged_node, intact_node, copied_node = deployment.nodes
+    create_mixed_file(deployment)
+    replace_by_copy(copied_node)
+    with find_database_file(damaged_node).open("r+b") as file:
+        file.seek(200 * PAGE_BYTES)
+        file.write(b"\xff" * PAGE_BYTES)
+    deployment.set_keys(verify_interval="1s")
+    # These two have no quorum, so the copy stays unchecked.
+    for node in (copied_node, damaged_node):
+        deployment.start_node(node)
+    wait_until(lambda: "fails its checksum" in damaged_node.read_log(), "verification finds the damage")
+    time.sleep(2)  # The repair is retried several times.
+    deployment.start_node(intact_node)
+    for node in deployment.nodes:
+        assert wait_until(lambda: try_query(node, QUERY), f"{node.name} serves") == [(101,)]

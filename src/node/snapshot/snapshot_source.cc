@@ -178,9 +178,10 @@ SnapshotSource::Session* SnapshotSource::start_delta(NodeId peer, const protocol
 std::optional<storage::DonatedPages> SnapshotSource::answer_peer(NodeId, uint64_t,
                                                                  const protocol::DonatePages& request) {
   std::vector<storage::PageNumber> numbers = request.numbers;
-  std::erase_if(numbers, [damage = storage::get_damage()](storage::PageNumber number) {
-    return damage.differing_pages.contains(number);
-  });
+  const storage::PageSet differing_pages = storage::get_damage().differing_pages;
+  // The check of a copy reports all of its wrong pages at once. Until then, any page may be an earlier one.
+  if (storage::is_awaiting_copy_check() && differing_pages.is_empty()) numbers.clear();
+  std::erase_if(numbers, [&](storage::PageNumber number) { return differing_pages.contains(number); });
   return storage::donate_pages(replica_.get_pages().get_file(), request.checkpoint, std::move(numbers));
 }
 

@@ -56,7 +56,10 @@ CopyCheck::Result CopyCheck::compare_pages(PageNumber page_count) {
       wait_(kRetryDelay);
       continue;
     }
-    if (!step->is_complete) return {std::move(result.wrong_pages), /*is_complete=*/false};
+    if (!step->is_complete) {
+      step->wrong_pages = std::move(result.wrong_pages);
+      return std::move(*step);
+    }
     result.wrong_pages.insert(step->wrong_pages);
     wait_(pacer.add_bytes(uint64_t{range.end - begin} * storage::kPageBytes, kBytesPerSecond));
     begin = range.end;
@@ -93,11 +96,14 @@ std::optional<CopyCheck::Result> CopyCheck::compare_range(storage::PageRange ran
   if (!own_reply.error.empty()) return std::nullopt;
   std::vector<const Reply*> originals;
   std::vector<const Reply*> copies;  // Includes this node.
-  size_t other_layout_count = 0;
+  std::vector<storage::LayoutId> other_layouts;
+  bool has_confirmed_peer_layout = false;
   for (const auto& [id, reply] : hashes) {
     if (!reply.error.empty()) continue;
     if (reply.layout_id != own_reply.layout_id) {
-      ++other_layout_count;
+      has_confirmed_peer_layout |=
+          !reply.is_unchecked_copy || std::ranges::count(other_layouts, reply.layout_id) != 0;
+      other_layouts.push_back(reply.layout_id);
     } else if (reply.is_unchecked_copy) {
       copies.push_back(&reply);
     } else {
@@ -107,8 +113,8 @@ std::optional<CopyCheck::Result> CopyCheck::compare_range(storage::PageRange ran
   }
   if (originals.empty() && copies.size() == 1) {
     // Waiting cannot help then. Such peers may be copies that have already confirmed each other.
-    const bool has_own_layout = other_layout_count > 0 && other_layout_count + 1 == hashes.size();
-    return has_own_layout ? std::optional(Result{.is_complete = false}) : std::nullopt;
+    if (other_layouts.empty() || other_layouts.size() + 1 != hashes.size()) return std::nullopt;
+    return Result{.is_complete = false, .has_confirmed_peer_layout = has_confirmed_peer_layout};
   }
   Result result;
   for (PageNumber number = range.begin; number < range.end; ++number) {

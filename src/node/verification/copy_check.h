@@ -14,6 +14,8 @@ class CopyCheck {
     storage::PageSet wrong_pages;
     // False if all reachable peers have other page layouts, as after an upgrade.
     bool is_complete = true;
+    // Implies `!is_complete`. One of those layouts is that of a peer that is no copy, or of several copies.
+    bool has_confirmed_peer_layout = false;
   };
 
   // `wait` sleeps for its argument, and may throw.

@@ -77,12 +77,19 @@ void Verifier::check_copied_pages() {
   const uint64_t byte_count = replica_.get_pages().get_file_bytes();
   spdlog::info("the data directory is a copy; comparing {} MiB of pages with a peer's before serving clients",
                byte_count / kMiB);
-  const auto [wrong_pages, is_complete] =
+  const auto [wrong_pages, is_complete, has_confirmed_peer_layout] =
       CopyCheck(rpc_, sampler_, list_peers_, std::bind_front(&Verifier::wait_for, this))
           .compare_pages(static_cast<PageNumber>(byte_count / storage::kPageBytes));
   if (!wrong_pages.is_empty()) {
     spdlog::warn("{} pages of this copy differ from those of its peers", wrong_pages.get_page_count());
     return storage::report_differing_pages(wrong_pages);
+  }
+  // Wrong pages themselves cause another layout at an upgrade. A node that has one even after its snapshot
+  // has other libraries, so a further snapshot would not help.
+  if (has_confirmed_peer_layout && !directory_.has_installed_snapshot()) {
+    spdlog::warn("this copy has another page layout than its peers, so it takes a peer's pages");
+    // No delta or single page crosses layouts, so the repair is a full snapshot.
+    return storage::report_differing_pages(storage::PageSet({{1, 2}}));
   }
   if (is_complete) {
     directory_.clear_unchecked_copy();
