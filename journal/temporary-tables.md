@@ -20,7 +20,8 @@ At first the session submitted a `DROP SCHEMA` when it ended, and a node's first
 | --- | --- |
 | The session retries | Rejected. It does not survive a stop, and a closed pool submits hundreds of schema changes at once. |
 | A lease that the master expires | Rejected. A partition would take a live session's table, and its name would then mean the permanent table of that name. |
-| A thread on each node drops the schemas of that node that no session uses | Chosen. The schema's name holds the node, so it needs no stored state. The master does the same for former members. |
+| A thread on each node drops the schemas of that node that no session uses | Chosen. The schema's name holds the node, so it needs no stored state. |
+| The master does the same for former members | Built, and undone. A tester (a model) removed a node and added it again without a restart. Its session lived on without its table, and its `DELETE` emptied the permanent table of that name. A safe form needs the executor to know that a session's schema must exist. |
 
 A name stays in use until its session's last write has an outcome. Otherwise the drop could pass a pipelined `DELETE FROM staged`, which would then empty the permanent table.
 The tables of a member that stays down remain, since nothing tells it from one that is cut off.

@@ -153,7 +153,7 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
     // Before the node creates or upgrades its data directory.
     pgwire::check_tls_settings(config, node_config);
     node = start_node(config, options, signals, restarter);
-    pgwire::Server sql_server(config, node_config, node->get_database(), [&] { return node->get_status(); });
+    pgwire::Server sql_server(config, node_config, node->get_database());
     // Second, so that /health never succeeds before the SQL port listens.
     const http::Server http_server(node_config, http::AccessPolicy(config),
                                    make_node_endpoints(config, *node, options.data_directory));

@@ -114,26 +114,3 @@ def test_tables_are_dropped_after_a_partition(start_cluster):
         wait_until(lambda: count_temporary_schemas(master) == 1, "the ended session's schema is dropped")
         wait_until(follower.is_healthy, "c1 can serve")
         assert kept.execute("TABLE staged").fetchall() == [(1,)]
-
-
-def test_tables_of_a_removed_node_are_dropped(start_cluster):
-    cluster = start_cluster("--no-emulation", "--preferred-master-site", "a")
-    master = cluster.wait_for_master_in("a")
-    with cluster.get_node("c2").connect() as lost, cluster.get_node("c1").connect() as kept:
-        for connection in lost, kept:
-            connection.execute("CREATE TEMP TABLE staged AS SELECT 1 AS id")
-        cluster.control("kill c2")
-        master.query("SELECT quorate_remove_node('c2')")
-        wait_until(lambda: count_temporary_schemas(master) == 1, "the removed node's schema is dropped")
-        assert kept.execute("TABLE staged").fetchall() == [(1,)]
-
-
-def test_restored_cluster_drops_the_objects_of_the_former_nodes(deploy, tmp_path):
-    deployment = deploy()
-    deployment.start_nodes()
-    with deployment.nodes[0].connect() as connection:
-        connection.execute("CREATE TABLE receipts (id INT); CREATE TEMP VIEW recent AS TABLE receipts")
-        deployment.run_command("backup", "--output", tmp_path / "backup")
-    node = deploy("d1").start_from_backup(tmp_path / "backup")
-    wait_until(lambda: count_temporary_schemas(node) == 0, "the former node's schema is dropped")
-    node.query("DROP TABLE receipts")

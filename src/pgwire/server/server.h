@@ -5,7 +5,6 @@
 
 #include "base/cluster_config.h"
 #include "node/database.h"
-#include "node/status/status.h"
 
 namespace quorate::pgwire {
 
@@ -17,9 +16,7 @@ void check_tls_settings(const ClusterConfig& cluster, const NodeConfig& node);
 class Server {
  public:
   // Listens on node.sql_address. Throws ConfigError if the TLS settings or the address are unusable.
-  // `get_status` must be thread-safe.
-  Server(const ClusterConfig& cluster, const NodeConfig& node, node::Database& database,
-         std::function<node::Status()> get_status);
+  Server(const ClusterConfig& cluster, const NodeConfig& node, node::Database& database);
   ~Server();
 
   // The listening port, which the kernel chooses if node.sql_address has port 0.

@@ -13,7 +13,7 @@ using testing::ThrowsMessage;
 class ServerTest : public testing::Test {
  protected:
   Server start_server(const Address& address) {
-    return {cluster, NodeConfig{.sql_address = address}, database, [] { return node::Status(); }};
+    return {cluster, NodeConfig{.sql_address = address}, database};
   }
 
   ClusterConfig cluster{.name = "ledger", .secret = "secret"};

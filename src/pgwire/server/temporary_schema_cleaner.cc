@@ -53,17 +53,14 @@ TablesBySchema list_temporary_tables(sql::TransactionContext& context) {
 }  // namespace
 
 struct TemporarySchemaCleaner::StoredSchemas {
-  Index index;
   TablesBySchema tables;
 };
 
 TemporarySchemaCleaner::TemporarySchemaCleaner(node::Database& database, node::ConnectionId connection_id,
-                                               std::shared_ptr<TemporarySchemas> schemas,
-                                               std::function<node::Status()> get_status)
+                                               std::shared_ptr<TemporarySchemas> schemas)
     : database_(database),
       connection_id_(connection_id),
       schemas_(std::move(schemas)),
-      get_status_(std::move(get_status)),
       thread_(start_thread("temp_cleaner", [this] { run_passes(); })) {}
 
 void TemporarySchemaCleaner::run_passes() {
@@ -81,21 +78,9 @@ void TemporarySchemaCleaner::run_passes() {
 }
 
 void TemporarySchemaCleaner::drop_abandoned_schemas(const StoredSchemas& stored) {
-  if (stored.tables.empty()) return;
-  // A node is a member before it creates a schema, so a status that is newer than the schema lists it.
-  const node::Status status = get_status_();
-  const bool has_all_members =
-      status.role == "master" && status.can_serve && status.applied_index >= stored.index;
-  std::vector<std::string> member_prefixes;
-  member_prefixes.reserve(status.members.size());
-  for (const node::MemberStatus& member : status.members)
-    member_prefixes.push_back(TemporarySchemas::make_prefix(member.name));
   std::vector<sql::Statement> statements;
   for (const auto& [name, tables] : stored.tables) {
-    const auto is_prefix = [&schema = name](const std::string& prefix) { return schema.starts_with(prefix); };
-    if (!schemas_->is_abandoned(name) &&
-        (!has_all_members || std::ranges::any_of(member_prefixes, is_prefix)))
-      continue;
+    if (!schemas_->is_abandoned(name)) continue;
     for (const std::string& table : tables)
       statements.push_back({fmt::format("DROP TABLE IF EXISTS {} CASCADE", table)});
     statements.push_back({fmt::format("DROP SCHEMA IF EXISTS {} CASCADE", sql::quote_identifier(name))});
@@ -125,7 +110,7 @@ std::optional<TemporarySchemaCleaner::StoredSchemas> TemporarySchemaCleaner::rea
       try {
         if (transaction != nullptr) {
           (*transaction)->inspect([&](sql::TransactionContext& context) {
-            stored = {(*transaction)->get_commit_index(), list_temporary_tables(context)};
+            stored = StoredSchemas{list_temporary_tables(context)};
           });
         }
       } catch (const SqlException& exception) {

@@ -1,22 +1,21 @@
 #pragma once
 
-#include <functional>
 #include <thread>
 
 #include "node/database.h"
-#include "node/status/status.h"
 #include "pgwire/session/temporary_schemas.h"
 
 namespace quorate::pgwire {
 
 // A thread that drops the temporary schemas of this node's ended sessions, also those of its earlier
-// processes. On the master it drops those of former members too. It submits one short command at a time, and
-// repeats what fails. See journal/temporary-tables.md.
+// processes. It submits one short command at a time, and repeats what fails. No other node may drop them: a
+// removed node can return with its sessions, whose names would then lead to permanent tables. See
+// journal/temporary-tables.md.
 class TemporarySchemaCleaner {
  public:
-  // Its commands use `connection_id`, which nothing else may use. `get_status` must be thread-safe.
+  // Its commands use `connection_id`, which nothing else may use.
   TemporarySchemaCleaner(node::Database& database, node::ConnectionId connection_id,
-                         std::shared_ptr<TemporarySchemas> schemas, std::function<node::Status()> get_status);
+                         std::shared_ptr<TemporarySchemas> schemas);
   TemporarySchemaCleaner(const TemporarySchemaCleaner&) = delete;
   ~TemporarySchemaCleaner() { stop_source_.request_stop(); }
 
@@ -31,7 +30,6 @@ class TemporarySchemaCleaner {
   node::Database& database_;
   const node::ConnectionId connection_id_;
   const std::shared_ptr<TemporarySchemas> schemas_;
-  const std::function<node::Status()> get_status_;
   std::string last_warning_;
   std::stop_source stop_source_;
   std::jthread thread_;
