@@ -29,3 +29,14 @@ def test_function_of_a_table_with_one_column_returns_a_row(connection, unique_na
                            AS 'SELECT 1'""")
     with contextlib.suppress(psycopg.errors.FeatureNotSupported):
         assert connection.execute(f"SELECT to_json({unique_name}())").fetchall() == [({"number": 1},)]
+
+
+def test_function_with_a_redundant_cast_is_the_key_of_a_grouping_set(connection, unique_name):
+    connection.execute(f"""CREATE TABLE {unique_name} (number INTEGER); INSERT INTO {unique_name} VALUES (2);
+                           CREATE FUNCTION {unique_name}(factor INTEGER) RETURNS BIGINT LANGUAGE sql STABLE
+                           AS 'SELECT count(*) * factor FROM {unique_name}'""")
+    with contextlib.suppress(psycopg.errors.FeatureNotSupported):
+        cursor = connection.execute(f"""SELECT {unique_name}(number::int)::int FROM {unique_name}
+                                        GROUP BY GROUPING SETS (({unique_name}(number)), (number))
+                                        ORDER BY grouping(number)""")
+        assert cursor.fetchall() == [(None,), (2,)]
