@@ -76,7 +76,8 @@ void refuse_rename(std::span<const CatalogEntry> bound_functions, ObjectKind kin
 }
 
 // `entry` is not a key.
-void change_stored_name(TransactionContext& context, CatalogEntry entry, const QualifiedName& new_name) {
+void change_stored_name(TransactionContext& context, const CatalogEntry& entry,
+                        const QualifiedName& new_name) {
   check_relation_name_free(context, new_name);
   if (entry.kind != kIndex) refuse_rename(list_bound_functions(context, entry), entry.kind, entry.name);
   const std::string stored_name = new_name.get_stored_name();
@@ -109,8 +110,9 @@ void change_stored_name(TransactionContext& context, CatalogEntry entry, const Q
     }
     rename_object(context, object, stored_name, {"ON", "AS", "("});
   }
-  entry.name = stored_name;
-  context.schema.get_store().update_entry(entry);
+  CatalogEntry renamed = entry;
+  renamed.name = stored_name;
+  context.schema.get_store().update_entry(renamed);
 }
 
 void rename_relation(TransactionContext& context, const CatalogEntry& entry, const std::string& bare_name) {
