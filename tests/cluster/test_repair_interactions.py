@@ -113,11 +113,13 @@ def test_voters_restart_for_their_repairs_in_turn(deploy, tmp_path):
         deployment.start_node(node, env=faults.environment)
     wait_until(lambda: all(node.is_healthy() for node in deployment.nodes), "every node serves")
     log_offsets = [len(node.read_log()) for node in nodes]
+    pattern = r"(?m)^(\S+) .*(?:restarting to use|received a snapshot)[\s\S]*?^(\S+) .*replayed the log"
     with faults.delay_reads("*/log/*"):  # Lengthens each restart.
         deployment.run_command("verify", "--in-place", expected_exit_code=1)
-        for node in nodes:
+        for node, offset in zip(nodes, log_offsets):
+            # A node can read its corrected page while it waits for its turn.
+            wait_until(lambda: re.search(pattern, node.read_log()[offset:]), "it has restarted")
             wait_until(lambda: try_query(node, "SELECT * FROM others") == [("other-value",)], "it is right")
-    pattern = r"(?m)^(\S+) .*(?:restarting to use|received a snapshot)[\s\S]*?^(\S+) .*replayed the log"
     earlier, later = sorted(re.search(pattern, node.read_log()[offset:]).groups()
                             for node, offset in zip(nodes, log_offsets))
     assert earlier[1] <= later[0]
