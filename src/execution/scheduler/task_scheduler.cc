@@ -38,6 +38,9 @@ constexpr Duration kBacklogProgressTimeout = std::chrono::seconds(10);
 constexpr size_t kMaxBacklogParkedJobCount = 4096;
 // Further jobs that this node's trouble has stopped are evicted.
 constexpr size_t kMaxDeferredJobCount = 1024;
+// Further jobs that meet a lock are deferred. The lock table's time is quadratic in the waiters of one table.
+constexpr size_t kMaxLockWaiterCount = 1024;
+constexpr size_t kQueuedBytesPerLockWaiterByte = 4;
 
 Error make_load_queue_error() {
   return {sqlstate::kBusy, "too many writes are waiting for a large COPY or a new index",
@@ -320,18 +323,40 @@ void TaskScheduler::abandon_task(Run& run) {
   queue_.requeue(run.lane);
 }
 
-void TaskScheduler::park_lock_waiter(Run& run) {
+bool TaskScheduler::try_park_lock_waiter(Run& run, TimePoint now) {
+  if (run.task.is_job() && lock_waiters_.size() >= kMaxLockWaiterCount) {
+    defer_job(run, now + kMinJobDeferral, now);
+    return false;
+  }
   end_run(run);
   run.task.long_task.reset();
   queue_.park(run.lane);
   lock_waiters_.emplace(run.task.id, &run.lane);
+  if (!run.task.is_job()) ++lock_waiter_version_;
+  return true;
 }
 
 void TaskScheduler::resume_lock_waiter(CommandId id, TimePoint now) {
   const auto waiter = lock_waiters_.extract(id);
   if (!waiter) return;
-  waiter.mapped()->get_current_task().received_at = now;  // The wait is no sign of overload.
+  Task& task = waiter.mapped()->get_current_task();
+  if (!task.is_job()) ++lock_waiter_version_;
+  task.received_at = now;  // The wait is no sign of overload.
   queue_.unpark(*waiter.mapped());
+}
+
+// A wait for a lock is never refused. So those past a share of the queue count against their node's limits.
+std::vector<LoadWaiters::Connection> TaskScheduler::list_waiting_connections() const {
+  std::vector<LoadWaiters::Connection> connections = load_waiters_.list_connections();
+  size_t byte_count = 0;
+  for (const auto& [id, lane] : lock_waiters_) {
+    const Task& task = lane->get_current_task();
+    if (task.is_job()) continue;
+    byte_count += lane->count_bytes();
+    if (byte_count > options_.max_queued_bytes / kQueuedBytesPerLockWaiterByte) break;
+    connections.emplace_back(id.origin, task.connection_id);
+  }
+  return connections;
 }
 
 TaskScheduler::Action TaskScheduler::wait_for_backlog(Run& run, TimePoint now) {

@@ -66,7 +66,8 @@ void LockServer::start_row_wait(execution::RowWait wait, TimePoint now) {
                   .timeout_ms = wait.timeout_ms,
                   .holds_load = wait.changes_schema},
                  now, wait.implicit_end_time);
-  waiting_writes_[wait_id] = {.id = wait.id, .token = token};
+  waiting_writes_[wait_id] = {.id = wait.id, .owner = owner, .token = token};
+  if (has_lost_lease(owner)) table_.release(owner, {}, Index(), now);  // Ends the wait.
 }
 
 void LockServer::poll(TimePoint now) {
@@ -106,9 +107,19 @@ void LockServer::run_operation(LockOwner owner, NumberedLockOperation operation,
   if (operation.request_id != 0) add_result(owner, {operation.request_id});
 }
 
+bool LockServer::has_lost_lease(LockOwner owner) const {
+  return owner.client_id != 0 && std::ranges::none_of(clients_, [&](const auto& entry) {
+           return entry.second.id == owner.client_id && !entry.second.has_expired;
+         });
+}
+
 void LockServer::release_client(uint64_t client_id, TimePoint now) {
-  for (const LockOwner owner : table_.list_owners(client_id))
+  if (client_id == 0) return;  // A node has had no earlier lease. The writes without locks have this ID.
+  for (const LockOwner owner : table_.list_owners(client_id)) {
+    // The locks last as long as the owner's write, so that must not wait for another client.
+    if (writers_.contains(owner)) table_.release(owner, {}, Index(), now);
     run_operation(owner, {.operation = ReleaseLocks{.releases_all = true, .has_written = true}}, now);
+  }
 }
 
 void LockServer::resume_writers(TimePoint now) {
@@ -157,13 +168,13 @@ void LockServer::send_results() {
   std::vector<execution::CommandId> resumed_ids;
   for (LockTable::Reply& reply : table_.take_replies()) {
     if (reply.is_for_write) {
-      using enum execution::LockToken::WaitFailure;
       const execution::RowWait wait = std::move(waiting_writes_.extract(reply.request_id).mapped());
       const LockStatus status = reply.result.status;
       if (const std::shared_ptr<execution::LockToken> token = wait.token.lock())
-        token->wait_failure = status == LockStatus::kTimeout    ? kTimeout
-                              : status == LockStatus::kDeadlock ? kDeadlock
-                                                                : kNone;
+        token->make_wait_error = has_lost_lease(wait.owner)        ? make_lost_lock_error
+                                 : status == LockStatus::kTimeout  ? sql::make_lock_timeout_error
+                                 : status == LockStatus::kDeadlock ? sql::make_deadlock_error
+                                                                   : nullptr;
       resumed_ids.push_back(wait.id);
     } else {
       add_result(reply.owner, {reply.request_id, std::move(reply.result)});

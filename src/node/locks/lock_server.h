@@ -57,6 +57,7 @@ class LockServer {
 
   void run_operation(LockOwner owner, NumberedLockOperation operation, TimePoint now);
   void start_row_wait(execution::RowWait wait, TimePoint now);
+  bool has_lost_lease(LockOwner owner) const;
   void release_client(uint64_t client_id, TimePoint now);
   void resume_writers(TimePoint now);
   void resolve_load_deadlocks(TimePoint now);

@@ -36,7 +36,7 @@ struct Escalation {
   std::optional<LagMonitor::Probe> probe;  // It travels from the master, with `term`.
   std::optional<uint64_t> lag_us;          // The answer.
   bool is_refusing = false;  // With `lag_us`: the sender refuses writes. With `probe`: some voter does.
-  // From the master, with `term`: all connections of `origin` whose writes wait for a large COPY.
+  // From the master, with `term`: all connections of `origin` whose writes wait for a large COPY or a lock.
   std::optional<std::vector<uint64_t>> waiting_connection_ids;
 };
 
