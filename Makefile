@@ -20,6 +20,9 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER_LAUNCHER
 export QUORATE_SQLLOGICTEST_DIRECTORY ?= $(wildcard ../shared/sqllogictest)
 PYTHON := /usr/bin/python3
 PYTEST = QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest
+# These run a second time, with each statement of the direct path repeated on SQLite.
+PATH_COMPARISON_TESTS := tests/drivers/test_postgres_agreement.py tests/drivers/test_foreign_key_order.py \
+  tests/drivers/test_old_orphans.py tests/cluster/test_writes.py tests/cluster/test_procedures.py
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 
 .PHONY: all configure upgrade-program $(UPGRADE_PROGRAMS) install uninstall package demo test-programs test run-unit-tests run-end-to-end-tests sanitize sanitize-address sanitize-thread lint format fuzz clean
@@ -70,6 +73,7 @@ run-unit-tests:
 run-end-to-end-tests:
 	$(PYTEST) -m 'not exclusive and not known_bug' -n $(TEST_JOB_COUNT) --durations 10
 	$(PYTEST) -m known_bug -n $(TEST_JOB_COUNT)
+	QUORATE_COMPARE_PATHS=1 $(PYTEST) -n 4 $(PATH_COMPARISON_TESTS)
 
 sanitize: sanitize-address sanitize-thread
 
