@@ -63,36 +63,41 @@ AuditedTables select_audited_tables(TransactionRunner run_transaction) {
   std::vector<SchemaObject> objects;
   run_offline_transaction(run_transaction,
                           [&](TransactionContext& context) { objects = context.schema.list_objects(); });
-  AuditedTables tables;
-  int64_t remaining_row_count = kMaxTotalRowCount;
-  for (const SchemaObject& object : objects) {
-    if (object.type != "table") continue;
+  std::erase_if(objects, [](const SchemaObject& object) { return object.type != "table"; });
+  // The rows of each table that is checked, and -1 for one that is too large. An unreadable table keeps 0.
+  std::vector<int64_t> row_counts(objects.size());
+  try_offline_actions(run_transaction, objects.size(), [&](TransactionContext& context, size_t index) {
+    int64_t remaining_row_count = kMaxTotalRowCount;
+    for (const int64_t count : std::span(row_counts).first(index))
+      remaining_row_count -= std::max<int64_t>(count, 0);
     const int64_t max_row_count = std::min(remaining_row_count, kMaxTableRowCount);
-    int64_t row_count = 0;
-    try_offline_transaction(run_transaction, [&](TransactionContext& context) {
-      const std::string query = fmt::format("SELECT count(*) FROM (SELECT 1 FROM {} NOT INDEXED LIMIT {})",
-                                            quote_identifier(object.name), max_row_count + 1);
-      row_count = std::get<int64_t>(context.connection.run_query(query).at(0)[0]);
-    });
-    if (row_count > max_row_count) {
-      tables.skipped_names.push_back(object.name);
-    } else if (row_count > 0) {
-      tables.names.push_back(object.name);
-      remaining_row_count -= row_count;
-    }
+    const std::string query = fmt::format("SELECT count(*) FROM (SELECT 1 FROM {} NOT INDEXED LIMIT {})",
+                                          quote_identifier(objects[index].name), max_row_count + 1);
+    const int64_t row_count = std::get<int64_t>(context.connection.run_query(query).at(0)[0]);
+    row_counts[index] = row_count > max_row_count ? -1 : row_count;
+  });
+  AuditedTables tables;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (row_counts[index] != 0)
+      (row_counts[index] > 0 ? tables.names : tables.skipped_names).push_back(objects[index].name);
   }
   return tables;
 }
 
 std::vector<std::string> audit_constraints(TransactionRunner run_transaction, const AuditedTables& tables) {
+  std::vector<std::vector<std::string>> table_warnings(tables.names.size());
+  const auto audit = [&](TransactionContext& context, size_t index) {
+    table_warnings[index].clear();
+    audit_table(context, tables.names[index], table_warnings[index]);
+  };
+  // A check may compare with now().
+  for (const auto& [index, reason] :
+       try_offline_actions(run_transaction, tables.names.size(), audit, get_wall_time_us()))
+    table_warnings[index].push_back(
+        fmt::format("table {} cannot be checked: {}", quote_identifier(tables.names[index]), reason));
   std::vector<std::string> warnings;
-  for (const std::string& name : tables.names) {
-    // A check may compare with now().
-    if (const std::optional<std::string> reason = try_offline_transaction(
-            run_transaction, [&](TransactionContext& context) { audit_table(context, name, warnings); },
-            get_wall_time_us()))
-      warnings.push_back(fmt::format("table {} cannot be checked: {}", quote_identifier(name), *reason));
-  }
+  for (std::vector<std::string>& lines : table_warnings)
+    std::ranges::move(lines, std::back_inserter(warnings));
   if (!tables.skipped_names.empty()) {
     warnings.push_back(fmt::format(
         "these tables have too many rows to be checked during the upgrade: {}. Release 0.4.0 may have "

@@ -63,15 +63,16 @@ std::vector<std::string> rebuild_indexes(TransactionRunner run_transaction,
     }
   });
   std::vector<std::string> warnings;
-  for (const auto& [index, is_computed] : indexes) {
-    const std::optional<std::string> reason = try_offline_transaction(
-        run_transaction, [&](TransactionContext& context) { rebuild_index(context, index); });
-    if (!reason) continue;
+  const auto rebuild = [&](TransactionContext& context, size_t number) {
+    rebuild_index(context, indexes[number].first);
+  };
+  for (const auto& [number, reason] : try_offline_actions(run_transaction, indexes.size(), rebuild)) {
+    const auto& [index, is_computed] = indexes[number];
     // The index of a constraint has no definition of its own.
     const bool becomes_invalid = is_computed && !index.sql.empty();
     if (becomes_invalid) invalidate_index(run_transaction, index);
     warnings.push_back(fmt::format("index {} of table {} cannot be rebuilt: {}. {}",
-                                   quote_identifier(index.name), quote_identifier(index.table_name), *reason,
+                                   quote_identifier(index.name), quote_identifier(index.table_name), reason,
                                    becomes_invalid
                                        ? "No query uses it until you correct the rows and create it again"
                                        : "Correct the rows, and run REINDEX"));

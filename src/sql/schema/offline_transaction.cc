@@ -62,4 +62,26 @@ std::optional<std::string> try_offline_transaction(TransactionRunner run_transac
   }
 }
 
+std::map<size_t, std::string> try_offline_actions(TransactionRunner run_transaction, size_t action_count,
+                                                  absl::FunctionRef<void(TransactionContext&, size_t)> action,
+                                                  int64_t time_us) {
+  constexpr size_t kMaxBatchSize = 1024;
+  std::map<size_t, std::string> messages;
+  for (size_t begin = 0, batch_size = kMaxBatchSize; begin < action_count;) {
+    const size_t end = std::min(begin + batch_size, action_count);
+    const auto run_batch = [&](TransactionContext& context) {
+      for (size_t index = begin; index < end; ++index) action(context, index);
+    };
+    std::optional<std::string> message = try_offline_transaction(run_transaction, run_batch, time_us);
+    if (message && end - begin > 1) {
+      batch_size = (end - begin) / 2;
+      continue;
+    }
+    if (message) messages[begin] = std::move(*message);
+    begin = end;
+    batch_size = std::min(2 * batch_size, kMaxBatchSize);
+  }
+  return messages;
+}
+
 }  // namespace quorate::sql

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -26,5 +27,11 @@ void run_offline_transaction(TransactionRunner run_transaction, OfflineAction ac
 // this node's own trouble, such as a full disk.
 std::optional<std::string> try_offline_transaction(TransactionRunner run_transaction, OfflineAction action,
                                                    int64_t time_us = 0);
+
+// As try_offline_transaction for each index below `action_count`, in order, but in few transactions, since
+// each parses the whole schema. So `action` may run again for an index. Returns the messages by index.
+std::map<size_t, std::string> try_offline_actions(TransactionRunner run_transaction, size_t action_count,
+                                                  absl::FunctionRef<void(TransactionContext&, size_t)> action,
+                                                  int64_t time_us = 0);
 
 }  // namespace quorate::sql
