@@ -97,12 +97,11 @@ std::optional<CopyCheck::Result> CopyCheck::compare_range(storage::PageRange ran
   std::vector<const Reply*> originals;
   std::vector<const Reply*> copies;  // Includes this node.
   std::vector<storage::LayoutId> other_layouts;
-  bool has_confirmed_peer_layout = false;
+  bool has_unchecked_peer = false;
   for (const auto& [id, reply] : hashes) {
     if (!reply.error.empty()) continue;
     if (reply.layout_id != own_reply.layout_id) {
-      has_confirmed_peer_layout |=
-          !reply.is_unchecked_copy || std::ranges::count(other_layouts, reply.layout_id) != 0;
+      has_unchecked_peer |= reply.is_unchecked_copy;
       other_layouts.push_back(reply.layout_id);
     } else if (reply.is_unchecked_copy) {
       copies.push_back(&reply);
@@ -114,7 +113,11 @@ std::optional<CopyCheck::Result> CopyCheck::compare_range(storage::PageRange ran
   if (originals.empty() && copies.size() == 1) {
     // Waiting cannot help then. Such peers may be copies that have already confirmed each other.
     if (other_layouts.empty() || other_layouts.size() + 1 != hashes.size()) return std::nullopt;
-    return Result{.is_complete = false, .has_confirmed_peer_layout = has_confirmed_peer_layout};
+    // Each case holds for one node at most. Several that gave up their pages together could end the quorum.
+    const bool is_only_outlier =
+        other_layouts.size() > 1 &&
+        std::ranges::count(other_layouts, other_layouts[0]) == std::ssize(other_layouts);
+    return Result{.is_complete = false, .has_confirmed_peer_layout = !has_unchecked_peer || is_only_outlier};
   }
   Result result;
   for (PageNumber number = range.begin; number < range.end; ++number) {

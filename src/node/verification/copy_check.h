@@ -14,7 +14,7 @@ class CopyCheck {
     storage::PageSet wrong_pages;
     // False if all reachable peers have other page layouts, as after an upgrade.
     bool is_complete = true;
-    // Implies `!is_complete`. One of those layouts is that of a peer that is no copy, or of several copies.
+    // Implies `!is_complete`. No peer is an unchecked copy, or several peers all have one layout.
     bool has_confirmed_peer_layout = false;
   };
 
